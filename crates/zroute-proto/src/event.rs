@@ -139,7 +139,10 @@ pub enum Event {
     /// Store this for the next start. If it ends [`Contacts::is_sole_member`], first delete the stored value, which
     /// succeeds on a full disk.
     SaveContacts(Contacts),
-    /// Publish the table. Emitted once.
+    /// Publish the table, and accept writes. It is stale until [`crate::Node::is_fresh`]. Emitted once.
+    Published,
+    /// The start has ended: the table is fresh, or it is that of an earlier process and no member is in reach. Emitted
+    /// once, after `Published`.
     Ready,
     /// Another live node has this node's name. This one is no longer needed as a replica; exit with this message.
     Fenced(String),

@@ -85,6 +85,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
+        is_provisional: false,
         has_history: true,
         links: Vec::new(),
     };

@@ -19,7 +19,11 @@ pub(crate) enum LifecycleState {
     Recovering,
     /// It has checked its disk, and fetches the other owners' rows.
     CatchingUp,
-    /// Its table is published, but it has paused for long or has reached none of its members.
+    /// It has rebooted and lacks a quorum. It accepts writes, and its table is published as stale.
+    AwaitingQuorum,
+    /// Like `CatchingUp`, but it accepts writes, and its table is published as stale.
+    CatchingUpPublished,
+    /// Its start has ended, but it has paused for long or has reached none of its members.
     Stale,
     Fresh,
     /// It has given up its name, and serves its own rows until a peer has them.
@@ -30,9 +34,19 @@ impl LifecycleState {
     pub(crate) fn get_phase(self) -> Phase {
         match self {
             Self::CheckingName | Self::Recovering | Self::Departing => Phase::Joining,
-            Self::CatchingUp => Phase::CatchingUp,
+            Self::CatchingUp | Self::AwaitingQuorum | Self::CatchingUpPublished => Phase::CatchingUp,
             Self::Stale | Self::Fresh => Phase::Ready,
         }
+    }
+
+    /// Returns the phase as far as the link map is concerned. Without a quorum, that may lack most members.
+    pub(crate) fn get_map_phase(self) -> Phase {
+        if self == Self::AwaitingQuorum { Phase::Joining } else { self.get_phase() }
+    }
+
+    /// Returns whether only the other owners' rows keep the table from being fresh.
+    pub(crate) fn is_catching_up(self) -> bool {
+        matches!(self, Self::CatchingUp | Self::CatchingUpPublished | Self::Stale)
     }
 
     /// Returns whether the node has checked its name, and still has it.
@@ -45,7 +59,7 @@ impl LifecycleState {
     }
 
     pub(crate) fn accepts_writes(self) -> bool {
-        matches!(self, Self::Stale | Self::Fresh)
+        matches!(self, Self::AwaitingQuorum | Self::CatchingUpPublished | Self::Stale | Self::Fresh)
     }
 }
 

@@ -133,6 +133,7 @@ impl From<MemberFields> for StoredMember {
             lock_id: None,
             superseded_incarnation: None,
             is_ready: true,
+            is_provisional: false,
             has_history: true,
             links: Vec::new(),
         };

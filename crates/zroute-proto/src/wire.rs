@@ -84,8 +84,10 @@ pub struct LinkRecord {
     pub superseded_incarnation: Option<u64>,
     /// The node has checked its disk, so it answers head queries.
     pub is_established: bool,
-    /// The node has ended its start and its first checks, so it accepts stops and acts on leases and checks.
+    /// The node accepts stops, and acts on leases and checks.
     pub is_ready: bool,
+    /// It does so before the end of its start, so it may not know of most members.
+    pub is_provisional: bool,
     /// The node has seen a dot of its name. Otherwise it makes no table incomplete.
     pub has_history: bool,
     /// Neighbors, in ascending order of id.
@@ -195,7 +197,7 @@ pub enum Phase {
     Joining,
     /// It has checked its disk, and fetches the other owners' rows.
     CatchingUp,
-    /// Its table is published.
+    /// It has ended its start.
     Ready,
 }
 

@@ -92,7 +92,7 @@ pub(crate) struct HostHealth {
     pub(crate) last_ready_time: Time,
     /// The regions with which the host has started.
     pub(crate) regions: BTreeSet<String>,
-    /// The process has restarted without a table.
+    /// A process has restarted without a table, and no start with its new one has ended.
     pub(crate) has_lost_table: bool,
     /// When such a start was last unfinished while at most half of the hosts were connected to it.
     pub(crate) minority_start_end: Time,

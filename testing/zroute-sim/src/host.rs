@@ -279,7 +279,7 @@ impl Host {
                 Event::WriteLog { replace, content } => self.disk.start_write(now, replace, content),
                 Event::SaveContacts(contacts) => self.disk.save_contacts(contacts),
                 event => {
-                    process.is_ready |= matches!(event, Event::Ready);
+                    process.is_ready |= matches!(event, Event::Published);
                     self.events.push(event);
                 }
             }

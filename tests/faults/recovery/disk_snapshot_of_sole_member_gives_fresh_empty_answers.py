@@ -8,7 +8,7 @@ Expected: stale answers and a warning until the heal, and then the fleet's route
 """
 
 # case: fixed K14
-# case: open-strict K14 -- --restart
+# case: fixed K14 -- --restart
 
 import sys
 import time

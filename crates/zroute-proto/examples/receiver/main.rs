@@ -82,6 +82,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
+        is_provisional: false,
         has_history: true,
         links: Default::default(),
     };

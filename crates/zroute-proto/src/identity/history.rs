@@ -401,6 +401,15 @@ impl History {
         self.seen.iter_ranges().any(|range| range.end > 1 && self.is_of_live_boot(range.writer.get_dot(range.end - 1)))
     }
 
+    /// Returns whether a writer of the live boot has used another table than `table_id`.
+    pub(crate) fn has_live_changes_of_other_table(&self, table_id: u64) -> bool {
+        self.get_legacy().is_some_and(|legacy| legacy.epoch.boot_id == self.live_boot_id)
+            || self
+                .lineage
+                .iter_records()
+                .any(|record| record.boot_id == self.live_boot_id && record.table_id != table_id)
+    }
+
     pub(crate) fn get_live_boot_id(&self) -> u64 {
         self.live_boot_id
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::{Context, Lifecycle, LifecycleEvent};
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent};
 use crate::replicas::{Confirmation, OwnerState};
 use crate::state::{LifecycleState, Liveness};
 use crate::timers::{Timer, millis};
 use crate::wire::Phase;
 
-/// A catch-up ends when no awaited owner has been confirmed for this long. The table then stays incomplete for the rest.
+/// A catch-up ends when no awaited owner has been confirmed or has delivered a page for this long. The table then stays incomplete for the rest.
 const PROGRESS_TIMEOUT: Duration = millis(3000);
 /// Time for which a catch-up waits for owners that have working links and whose rows fit. After it, only a table that is
 /// not frozen, and so not stale for all apps meanwhile, waits for fetches that make progress.
@@ -38,6 +38,8 @@ pub(super) struct CatchUp {
     started_at: Duration,
     /// The least number of awaited owners that have remained.
     remaining_count: usize,
+    /// The most rows that the table has had of those that are being loaded.
+    loaded_row_count: usize,
     last_progress_at: Duration,
 }
 
@@ -45,8 +47,23 @@ impl CatchUp {
     /// Waits for the owners that may be alive now. Apart from [`MAP_SETTLING_TIME`], later ones do not prolong the wait.
     fn begin(cx: &mut Context<'_>) -> Self {
         cx.replicas.set_awaited(OwnerState::may_be_alive);
-        Self { started_at: cx.get_run_time(), remaining_count: usize::MAX, last_progress_at: cx.get_run_time() }
+        let started_at = cx.get_run_time();
+        Self { started_at, remaining_count: usize::MAX, loaded_row_count: 0, last_progress_at: started_at }
     }
+
+    fn record_progress(&mut self, cx: &Context<'_>) {
+        let remaining_count = cx.replicas.iter().filter(is_remaining).count();
+        let loading = cx.replicas.iter().filter(is_remaining).filter(|member| member.replica.is_loading);
+        let loaded_row_count = loading.map(|member| cx.replicas.get_table().get_row_count(member.index)).sum();
+        if remaining_count < self.remaining_count || loaded_row_count > self.loaded_row_count {
+            self.remaining_count = self.remaining_count.min(remaining_count);
+            (self.loaded_row_count, self.last_progress_at) = (loaded_row_count, cx.get_run_time());
+        }
+    }
+}
+
+fn is_remaining(member: &&OwnerState) -> bool {
+    member.is_awaited && member.may_be_alive() && !member.is_muted && !member.is_current()
 }
 
 fn can_progress(cx: &Context<'_>, member: &OwnerState) -> bool {
@@ -84,7 +101,7 @@ impl Lifecycle {
         }
         cx.replicas.clear_witnessed();
         self.query_start_times.clear();
-        self.catch_up = (self.state.get_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
+        self.catch_up = (self.state.get_map_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
         cx.env.timers.schedule(Timer::Startup, cx.env.now);
     }
 
@@ -112,10 +129,11 @@ impl Lifecycle {
         (lacks_entries || cx.replicas.iter().any(may_be_new)) && (self.is_restart(cx.replicas) || !is_cold_start)
     }
 
-    /// Takes the steps from [`LifecycleState::CatchingUp`] or [`LifecycleState::Stale`] that are due.
+    /// Takes the steps that are due, in a state for which [`LifecycleState::is_catching_up`] holds.
     pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, own_rows: OwnRows) -> Vec<LifecycleEvent> {
         let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
-        let publication = (self.state == LifecycleState::CatchingUp).then_some(LifecycleEvent::Published);
+        let publication = (!self.state.accepts_writes()).then_some(LifecycleEvent::Published);
+        let readiness = (self.state.get_phase() != Phase::Ready).then_some(LifecycleEvent::Ready);
         // A start from an empty disk can learn of its earlier run once it is established.
         if self.needs_quorum(cx.replicas) && !self.has_quorum(cx) {
             return Vec::new();
@@ -131,26 +149,20 @@ impl Lifecycle {
             && cx.replicas.iter().all(|member| !member.is_listed() || member.index == cx.env.own_index);
         // A snapshot of a whole disk can predate the other members, and only a seed can show that.
         let awaits_seed =
-            self.has_lost_table && !cx.env.config.bootstrap && cx.topology.has_unknown_seed(&cx.env.config);
+            self.has_lost_table() && !cx.env.config.bootstrap && cx.topology.has_unknown_seed(&cx.env.config);
         let expects_peers = (self.stored_alive_count > Some(1) && !has_purged_all_peers)
             || awaits_seed
             || cx.replicas.iter().any(|member| member.liveness == Liveness::Unverified);
         if self.catch_up.is_none() && expects_peers && graph.count_reachable() == 1 {
             // Known members are out of reach, so the node accepts writes and serves lookups only as stale.
             self.state = LifecycleState::Stale;
-            return Vec::from_iter(publication);
+            return publication.into_iter().chain(readiness).collect();
         }
         let mut catch_up = self.catch_up.take().unwrap_or_else(|| CatchUp::begin(cx));
         let is_map_unsettled = self.extend_catch_up(cx, catch_up.started_at);
-        let is_remaining = |member: &&OwnerState| {
-            member.is_awaited && member.may_be_alive() && !member.is_muted && !member.is_current()
-        };
-        let remaining_count = cx.replicas.iter().filter(is_remaining).count();
-        if remaining_count < catch_up.remaining_count {
-            (catch_up.remaining_count, catch_up.last_progress_at) = (remaining_count, run_time);
-        }
+        catch_up.record_progress(cx);
         let is_map_complete = !is_map_unsettled && cx.topology.get_regions().is_measured(graph);
-        let is_complete = remaining_count == 0 && is_map_complete;
+        let is_complete = is_map_complete && !cx.replicas.iter().any(|member| is_remaining(&member));
         let get_wait_start =
             |member: &OwnerState| self.query_start_times.get(&member.index).copied().unwrap_or(catch_up.started_at);
         let last_wait_start = cx.replicas.iter().filter(is_remaining).map(get_wait_start).max();
@@ -158,23 +170,30 @@ impl Lifecycle {
         let is_progressing = run_time < catch_up.last_progress_at + PROGRESS_TIMEOUT;
         let should_wait = if run_time < deadline {
             // Without a table there is no last known route to serve while a live owner's agent restarts.
-            let needs_live_owners = publication.is_some() && self.has_lost_table && self.is_restart(cx.replicas);
+            let needs_live_owners = readiness.is_some() && self.has_lost_table() && self.is_restart(cx.replicas);
             let is_required = |member: &OwnerState| {
                 can_progress(cx, member) || (needs_live_owners && member.is_alive() && !member.is_deferred())
             };
             is_progressing || cx.replicas.iter().filter(is_remaining).any(is_required)
         } else {
-            let is_fetched = |member: &OwnerState| matches!(member.confirmation, Confirmation::Answered { .. });
-            is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).all(is_fetched)
+            let is_fetched = |member: &OwnerState| {
+                matches!(member.confirmation, Confirmation::Answered { .. }) && !member.is_deferred()
+            };
+            is_progressing && !cx.replicas.is_frozen() && cx.replicas.iter().filter(is_remaining).any(is_fetched)
         };
         if own_rows.is_awaited || (!is_complete && should_wait) {
             self.catch_up = Some(catch_up);
-            return Vec::new();
+            let is_overdue = run_time >= self.joined_at + FLEET_TIMEOUT && (!own_rows.is_awaited || self.is_reboot(cx));
+            let publication = publication.filter(|_| is_overdue);
+            if publication.is_some() {
+                self.state = LifecycleState::CatchingUpPublished;
+            }
+            return Vec::from_iter(publication);
         }
         self.state = LifecycleState::Fresh;
         self.unknown_neighbors.clear();
         self.query_start_times = Default::default();
         cx.replicas.unfreeze_visibility(cx.env);
-        [LifecycleEvent::CaughtUp].into_iter().chain(publication).collect()
+        [LifecycleEvent::CaughtUp].into_iter().chain(publication).chain(readiness).collect()
     }
 }

@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod departure;
+mod name_check;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -17,9 +18,10 @@ use zroute_table::OwnerIndex;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::OwnRows;
 use self::departure::{Departure, DepartureCause};
+use self::name_check::{NameCheck, NameStatus};
+use self::quorum::Quorum;
 use crate::config::{Config, Contacts};
 use crate::detector::FailureDetector;
-use crate::durations::{WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::replicas::{OwnerState, RESTORED_SEQUENCE, ReplicaStore};
@@ -30,31 +32,25 @@ use crate::topology::Topology;
 use crate::wire::{LinkRecord, MapEntry, Phase};
 
 const CHECK_INTERVAL: Duration = millis(50);
-/// A node that has resumed its table goes on after this long without a fleet, or with only a part of it.
+/// A node that has its table or has only rebooted goes on after this long without a fleet, or with only a part of it.
 const FLEET_TIMEOUT: Duration = millis(10_000);
-/// A node that has heard for this long that another process with its name is alive refuses to start. A dead one is gone.
-const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
 /// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
 const BOOTSTRAP_WAIT: Duration = millis(3000);
 /// Longest time from the first link map for which a start waits for the maps of further seeds that have connected.
 const SEED_MAP_TIMEOUT: Duration = millis(3000);
 /// Time for which a node prefers a ready neighbor, which holds its rows, to one that is itself catching up.
 const READY_NEIGHBOR_WAIT: Duration = millis(1500);
-/// Link maps after which a node takes a name whose last holder no peer has verified as dead. One arrives with each round of
-/// anti-entropy, so a peer that has just restarted has about 2 s to find that holder, within [`BOOTSTRAP_WAIT`].
-const MAX_UNVERIFIED_MAP_COUNT: usize = 6;
 
-const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT, NAME_CONFLICT_TIMEOUT]);
-
-/// Peers' reports that another process with this node's name is alive.
-#[derive(Clone, Copy, Debug)]
-struct NameConflict {
-    address: SocketAddr,
-    /// The run times of the first and the last report.
-    first_reported_at: Duration,
-    last_reported_at: Duration,
-    /// A peer has had a current heartbeat of it, [`NAME_CONFLICT_TIMEOUT`] after the first report.
-    is_proven: bool,
+/// The most reliable source of its own rows that a start has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    /// The table of a process that had a quorum. It has all that the host has shown since.
+    Table,
+    /// The data directory that an earlier process wrote. Only a snapshot of the whole device looks the same.
+    OriginalDisk,
+    /// A copy of a data directory, or a log without contacts.
+    RestoredDisk,
+    EmptyDisk,
 }
 
 /// What the lifecycle uses.
@@ -80,8 +76,10 @@ pub(crate) enum LifecycleEvent {
     Established,
     /// It has caught up, and its table is no longer frozen.
     CaughtUp,
-    /// It publishes its table, which happens once.
+    /// It publishes its table and accepts writes, which happens once.
     Published,
+    /// Its start has ended, which happens once.
+    Ready,
     /// It has given up its name, which is alive at this address.
     Fenced(SocketAddr),
 }
@@ -90,35 +88,18 @@ pub(crate) enum LifecycleEvent {
 pub(crate) struct Lifecycle {
     state: LifecycleState,
     departure: Option<Departure>,
-    name_conflict: Option<NameConflict>,
-    /// The name last ran on this host, by the disk's own record of it or by a peer's.
-    is_previous_host: bool,
-    /// A peer's last entry under this node's name had an unverified death.
-    is_predecessor_unverified: bool,
-    /// Link maps that have arrived during the start, and the time of the first.
-    map_count: usize,
+    origin: Origin,
+    name_check: NameCheck,
+    /// The run time at which the name check has ended.
+    joined_at: Duration,
+    /// The arrival of the first link map.
     first_map_at: Option<Time>,
     /// A peer has held a link record or rows of an earlier process with this node's name.
     has_predecessor: bool,
     /// A check under a new name or with all members connected found the disk current, in this process or in one whose
     /// table it continues.
     has_all_own_rows: bool,
-    /// The start has found no table with this node's rows, so nothing on the host shows whether the disk is current.
-    has_lost_table: bool,
-    /// The stored contacts are the file that an earlier process wrote, and not a copy of it.
-    has_original_disk: bool,
-    /// The start has had a quorum, or needs none because it may start alone.
-    has_passed_quorum: bool,
-    /// Members of this node's region that have followed its previous process to its end.
-    regional_witness_count: usize,
-    /// Members that were not purged at the last run, or 0 for an empty disk.
-    stored_member_count: usize,
-    /// The highest such count of the starting peers that have answered, apart from those with an earlier disk.
-    reported_member_count: usize,
-    /// One of those peers has a later disk than this node.
-    has_later_peer_disk: bool,
-    /// A live member was ready when this node became established.
-    has_joined_running_fleet: bool,
+    quorum: Quorum,
     /// Live members at the last run, or `None` for an empty disk.
     stored_alive_count: Option<usize>,
     /// Addresses of the last run's neighbors that belong to no known member. Empty once the table has been fresh.
@@ -149,23 +130,19 @@ impl Lifecycle {
         Self {
             state: LifecycleState::CheckingName,
             departure: None,
-            name_conflict: None,
-            is_previous_host: config.has_bound_address && contacts.is_some_and(is_written_here),
-            is_predecessor_unverified: false,
-            map_count: 0,
+            origin: match contacts {
+                Some(contacts) if !contacts.is_copy => Origin::OriginalDisk,
+                _ if stored_alive_count.is_some() => Origin::RestoredDisk,
+                _ => Origin::EmptyDisk,
+            },
+            name_check: NameCheck::new(config.has_bound_address && contacts.is_some_and(is_written_here)),
+            joined_at: Duration::ZERO,
             first_map_at: None,
             has_predecessor: false,
             has_all_own_rows: false,
-            has_lost_table: true,
-            has_original_disk: contacts.is_some_and(|contacts| !contacts.is_copy),
-            has_passed_quorum: false,
-            regional_witness_count: 0,
-            reported_member_count: 0,
-            has_later_peer_disk: false,
-            has_joined_running_fleet: false,
-            stored_member_count: contacts
-                .map_or(0, |contacts| contacts.member_count)
-                .max(stored_alive_count.unwrap_or(0)),
+            quorum: Quorum::new(
+                contacts.map_or(0, |contacts| contacts.member_count).max(stored_alive_count.unwrap_or(0)),
+            ),
             stored_alive_count,
             unknown_neighbors: contacts.map(|contacts| contacts.neighbors.clone()).unwrap_or_default(),
             best_neighbor_phase: None,
@@ -198,21 +175,21 @@ impl Lifecycle {
     /// Records that the node continues from a table with its own rows. With `has_all_own_rows`, the start is like the end
     /// of a pause.
     pub(crate) fn resume_own_rows(&mut self, has_all_own_rows: bool) {
-        (self.has_lost_table, self.has_all_own_rows) = (false, has_all_own_rows);
+        (self.origin, self.name_check, self.has_all_own_rows) = (Origin::Table, NameCheck::new(true), has_all_own_rows);
     }
 
     pub(crate) fn has_lost_table(&self) -> bool {
-        self.has_lost_table
+        self.origin != Origin::Table
     }
 
     /// Returns whether the disk has an earlier run, but not the contacts file that this run wrote.
     pub(crate) fn has_restored_disk(&self) -> bool {
-        self.stored_alive_count.is_some() && !self.has_original_disk
+        self.origin == Origin::RestoredDisk
     }
 
     /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
     pub(crate) fn get_conflicting_address(&self) -> Option<SocketAddr> {
-        self.name_conflict.map(|conflict| conflict.address)
+        self.name_check.get_conflicting_address()
     }
 
     /// Records that the table is fresh for the first time. `has_all_answers` tells whether every holder query was answered.
@@ -225,9 +202,9 @@ impl Lifecycle {
 
     /// Records that a neighbor in `phase` has sent its link map and heads.
     pub(crate) fn record_map_sync(&mut self, env: &mut Environment, phase: Phase) {
-        if self.state.get_phase() == Phase::Joining {
+        if self.state.get_map_phase() == Phase::Joining {
             self.best_neighbor_phase = self.best_neighbor_phase.max(Some(phase));
-            self.map_count += 1;
+            self.name_check.record_map();
             self.first_map_at.get_or_insert(env.now);
             env.timers.schedule(Timer::Startup, env.now);
         }
@@ -255,25 +232,12 @@ impl Lifecycle {
         let has_taken_resource = (cx.env.config.has_bound_address && address == own_record.address)
             || (lock_id.is_some() && lock_id == own_record.lock_id);
         let is_replaced = is_resumed || (boot_id == own_record.boot_id && has_taken_resource);
-        self.is_previous_host |= is_replaced;
-        self.is_predecessor_unverified = entry.death.is_some_and(|death| death.is_unverified);
-        if is_replaced || entry.death.is_some_and(|death| !death.is_unverified) {
-            self.name_conflict = None;
-        } else if entry.death.is_none() {
-            let last_reported_at = cx.get_run_time();
-            let first =
-                NameConflict { address, first_reported_at: last_reported_at, last_reported_at, is_proven: false };
-            self.name_conflict =
-                Some(NameConflict { address, last_reported_at, ..self.name_conflict.unwrap_or(first) });
-        }
+        self.name_check.observe_entry(entry, is_replaced, cx.get_run_time());
     }
 
-    /// Records that a peer has a current heartbeat under this node's name. Its entries alone prove nothing, since a peer
-    /// that has paused presumes its members alive.
+    /// Records that a peer has a current heartbeat under this node's name.
     pub(crate) fn observe_running_namesake(&mut self, cx: &mut Context<'_>) {
-        if let Some(conflict) = &mut self.name_conflict {
-            conflict.is_proven = cx.get_run_time() >= conflict.first_reported_at + NAME_CONFLICT_TIMEOUT;
-        }
+        self.name_check.observe_heartbeat(cx.get_run_time());
     }
 
     /// Ends the node, because its name is alive at `address`.
@@ -306,42 +270,31 @@ impl Lifecycle {
             // A backup can predate the other members.
             Some(1) => {
                 has_waited_for_seeds
-                    && (!self.has_lost_table || self.has_original_disk || config.bootstrap || !has_seeds)
+                    && (matches!(self.origin, Origin::Table | Origin::OriginalDisk) || config.bootstrap || !has_seeds)
             }
-            Some(_) => !self.has_lost_table && run_time >= FLEET_TIMEOUT,
+            Some(_) => self.origin == Origin::Table && run_time >= FLEET_TIMEOUT,
             None => config.bootstrap && has_waited_for_seeds,
         }
     }
 
-    /// Returns whether the link maps so far, which have no live process under this node's name, are sufficient.
-    fn is_name_free(&self) -> bool {
-        // A peer that is starting does not know yet who is alive. In a cold start none knows, so the wait is bounded.
-        let is_verified = self.best_neighbor_phase == Some(Phase::Ready) && !self.is_predecessor_unverified;
-        let may_be_clone = self.has_lost_table && !self.is_previous_host;
-        self.map_count >= if may_be_clone && !is_verified { MAX_UNVERIFIED_MAP_COUNT } else { 1 }
-    }
-
     /// Takes the step from [`LifecycleState::CheckingName`] if it is due.
     pub(crate) fn check_name(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
-        // A node that is cut off learns nothing more. If the other process lives, one of the two exits after the heal.
-        if self
-            .name_conflict
-            .take_if(|conflict| cx.get_run_time() >= conflict.last_reported_at + FLEET_TIMEOUT)
-            .is_some()
-        {
-            // The link maps so far had the other process, so none of them shows that the name is free.
-            (self.best_neighbor_phase, self.map_count) = (None, 0);
+        let run_time = cx.get_run_time();
+        if self.name_check.expire_conflict(run_time) {
+            self.best_neighbor_phase = None;
         }
-        if let Some(conflict) = self.name_conflict {
-            return conflict.is_proven.then(|| self.fence(cx, conflict.address));
+        match self.name_check.get_status(self.best_neighbor_phase) {
+            NameStatus::Taken(address) => return Some(self.fence(cx, address)),
+            NameStatus::Free => {}
+            NameStatus::Unknown if self.can_start_alone(cx) || (run_time >= FLEET_TIMEOUT && self.is_reboot(cx)) => {}
+            NameStatus::Unknown | NameStatus::Contested => return None,
         }
-        (self.can_start_alone(cx) || self.is_name_free()).then(|| {
-            self.state = LifecycleState::Recovering;
-            LifecycleEvent::Joined
-        })
+        (self.state, self.joined_at) = (LifecycleState::Recovering, run_time);
+        Some(LifecycleEvent::Joined)
     }
 
-    /// Takes the step from [`LifecycleState::Recovering`] if it is due. No peer may be known to be ahead of the disk.
+    /// Takes the step from [`LifecycleState::Recovering`] or [`LifecycleState::AwaitingQuorum`] to the catch-up if it is
+    /// due. No peer may be known to be ahead of the disk.
     pub(crate) fn finish_recovery(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
         let reachable_count = cx.topology.get_graph().count_reachable();
         let has_whole_map = match self.best_neighbor_phase {
@@ -351,16 +304,20 @@ impl Lifecycle {
             Some(_) => self.stored_alive_count.is_some_and(|count| (2..=reachable_count).contains(&count)),
             None => false,
         };
-        let has_waited_for_fleet = self.stored_member_count > 1 && cx.get_run_time() >= FLEET_TIMEOUT;
+        let has_waited_for_fleet = self.quorum.has_stored_peers() && cx.get_run_time() >= FLEET_TIMEOUT;
         let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1;
-        let has_passed_quorum = self.can_start_alone(cx) || (has_fleet && self.has_quorum(cx));
-        (has_passed_quorum || (has_fleet && !self.needs_quorum(cx.replicas))).then(|| {
-            let is_ready = |member: &OwnerState| member.is_alive() && cx.topology[member.index].record.is_ready;
-            self.has_joined_running_fleet =
-                self.best_neighbor_phase == Some(Phase::Ready) || cx.replicas.iter().any(is_ready);
-            self.has_passed_quorum = has_passed_quorum;
-            self.state = LifecycleState::CatchingUp;
-            LifecycleEvent::Established
-        })
+        let has_quorum = self.can_start_alone(cx) || (has_fleet && self.has_quorum(cx));
+        if !has_quorum && (!has_fleet || self.needs_quorum(cx.replicas)) {
+            return None;
+        }
+        let is_running = |member: &OwnerState| {
+            let record = &cx.topology[member.index].record;
+            member.is_alive() && record.is_ready && !record.is_provisional
+        };
+        let has_running_fleet = self.best_neighbor_phase == Some(Phase::Ready) || cx.replicas.iter().any(is_running);
+        self.quorum.record_outcome(has_quorum, has_running_fleet);
+        let is_established = self.state == LifecycleState::AwaitingQuorum;
+        self.state = if is_established { LifecycleState::CatchingUpPublished } else { LifecycleState::CatchingUp };
+        (!is_established).then_some(LifecycleEvent::Established)
     }
 }

@@ -1,33 +1,89 @@
-//! The members that a start without a table must reach before it serves its rows.
+//! The members that a start without a table must reach before it gives a fresh answer.
 //!
-//! A disk does not show whether it is a backup. Only peers do, so no timeout replaces their answers.
+//! A disk does not show whether it is a backup. Only peers do, so no timeout replaces their answers. After a reboot no
+//! row on the disk is routable, so such a start accepts writes and serves stale answers while it waits.
 
-use super::{Context, Lifecycle};
+use std::time::Duration;
+
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, Origin};
 use crate::data::label::NodeId;
 use crate::replicas::{OwnerState, ReplicaStore};
+use crate::state::LifecycleState;
+use crate::timers::millis;
 use crate::topology::Topology;
 use crate::wire::{Phase, StoredFleet};
+
+/// Time after its name check in which a rebooted node finds the paths to the members that run, and asks their hubs.
+const MAJORITY_WAIT: Duration = millis(3000);
+
+#[derive(Debug, Default)]
+pub(super) struct Quorum {
+    /// The start has had a quorum, or needs none because it may start alone.
+    is_passed: bool,
+    /// Members of this node's region that have followed its previous process to its end.
+    regional_witness_count: usize,
+    /// Members that were not purged at the last run, or 0 for an empty disk.
+    stored_member_count: usize,
+    /// The highest such count of the starting peers that have answered, apart from those with an earlier disk.
+    reported_member_count: usize,
+    /// A ready member, or a starting peer with a later disk, knows the membership better than this node's disk.
+    has_later_membership_source: bool,
+}
+
+impl Quorum {
+    pub(super) fn new(stored_member_count: usize) -> Self {
+        Self { stored_member_count, ..Self::default() }
+    }
+
+    pub(super) fn has_stored_peers(&self) -> bool {
+        self.stored_member_count > 1
+    }
+
+    /// Records how the wait for the fleet has ended.
+    pub(super) fn record_outcome(&mut self, is_passed: bool, has_running_fleet: bool) {
+        self.is_passed = is_passed;
+        self.has_later_membership_source |= has_running_fleet;
+    }
+}
 
 impl Lifecycle {
     /// Returns whether the start still waits for [`Self::has_quorum`].
     pub(crate) fn needs_quorum(&self, replicas: &ReplicaStore) -> bool {
-        self.has_lost_table
-            && !self.has_passed_quorum
+        self.has_lost_table()
+            && !self.quorum.is_passed
             && self.is_restart(replicas)
             && self.state.get_phase() != Phase::Ready
+    }
+
+    /// Returns whether the start has its original disk, and no row that it could route without a new write.
+    pub(super) fn is_reboot(&self, cx: &Context<'_>) -> bool {
+        let (process, own) = (cx.replicas.get_process_stamp(), &cx.replicas[cx.env.own_index]);
+        self.origin == Origin::OriginalDisk && !own.replica.history.has_live_changes_of_other_table(process.table_id)
+    }
+
+    /// Takes the step from [`LifecycleState::Recovering`] to [`LifecycleState::AwaitingQuorum`] if it is due. No live member
+    /// may be known to be ahead of the disk.
+    pub(crate) fn postpone_quorum(&mut self, cx: &mut Context<'_>) -> Vec<LifecycleEvent> {
+        if cx.get_run_time() < FLEET_TIMEOUT.max(self.joined_at + MAJORITY_WAIT) || !self.is_reboot(cx) {
+            return Vec::new();
+        }
+        self.state = LifecycleState::AwaitingQuorum;
+        // The table of a process that has waited likewise has no fresh route to keep.
+        cx.replicas.unfreeze_visibility(cx.env);
+        vec![LifecycleEvent::Established, LifecycleEvent::Published]
     }
 
     /// Records what the holders have answered: whether any has had versions of an earlier process, and how many of
     /// this node's region have followed that process to its end.
     pub(crate) fn observe_holders(&mut self, is_disk_behind: bool, regional_witness_count: usize) {
         self.has_predecessor |= is_disk_behind;
-        self.regional_witness_count = regional_witness_count;
+        self.quorum.regional_witness_count = regional_witness_count;
     }
 
     /// Returns what this node's disk says of the fleet and of `peer`, or `None` once the node is ready.
     pub(crate) fn get_stored_fleet(&self, topology: &Topology, own_id: NodeId, peer: NodeId) -> Option<StoredFleet> {
         (self.state.get_phase() != Phase::Ready).then(|| StoredFleet {
-            member_count: self.stored_member_count,
+            member_count: self.quorum.stored_member_count,
             own_sequence: topology.get_stored_sequence(own_id),
             peer_sequence: topology.get_stored_sequence(peer),
         })
@@ -43,21 +99,24 @@ impl Lifecycle {
             sequence => sequence < own.own_sequence,
         };
         if !is_earlier {
-            self.reported_member_count = self.reported_member_count.max(reported.member_count);
-            self.has_later_peer_disk |= (1..reported.own_sequence).contains(&own.peer_sequence);
+            self.quorum.reported_member_count = self.quorum.reported_member_count.max(reported.member_count);
+            self.quorum.has_later_membership_source |= (1..reported.own_sequence).contains(&own.peer_sequence);
         }
     }
 
     /// Returns whether the start has found no later source for the membership than this node's disk: neither a ready
     /// member nor a starting peer with a later disk.
     pub(crate) fn has_latest_membership(&self) -> bool {
-        !self.has_joined_running_fleet && !self.has_later_peer_disk
+        !self.quorum.has_later_membership_source
     }
 
     /// Returns the number of members of which a start without a table must reach over half.
     pub(crate) fn count_expected_members(&self, replicas: &ReplicaStore) -> usize {
-        let stored_count =
-            if self.has_established_map() { 0 } else { self.stored_member_count.max(self.reported_member_count) };
+        let stored_count = if self.has_established_map() {
+            0
+        } else {
+            self.quorum.stored_member_count.max(self.quorum.reported_member_count)
+        };
         replicas.iter().filter(|member| member.is_listed()).count().max(stored_count)
     }
 
@@ -81,6 +140,11 @@ impl Lifecycle {
         // An owner's region gets each of its changes first, so a region that is cut off can admit its own servers.
         let region = cx.replicas[cx.env.own_index].region;
         let peer_count = cx.replicas.iter().filter(|member| member.is_listed() && member.region == region).count() - 1;
-        self.has_fleet_majority(cx) || (self.has_established_map() && 2 * self.regional_witness_count > peer_count)
+        // A ready neighbor knows which members are alive, however many have left.
+        let has_ready_neighbor =
+            self.best_neighbor_phase == Some(Phase::Ready) && cx.get_run_time() >= self.joined_at + MAJORITY_WAIT;
+        self.has_fleet_majority(cx)
+            || (self.has_established_map() && 2 * self.quorum.regional_witness_count > peer_count)
+            || (has_ready_neighbor && self.is_reboot(cx))
     }
 }

@@ -1,4 +1,5 @@
-use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT, OwnRows};
+use super::name_check::NAME_CONFLICT_TIMEOUT;
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, OwnRows};
 use crate::config::Contacts;
 use crate::fixture::{Fixture, create_address, create_entry};
 use crate::network::ConnectionId;
@@ -24,7 +25,7 @@ fn founder_becomes_fresh_and_publishes_its_table_once() {
         assert_eq!(lifecycle.advance_catch_up(cx, OwnRows { is_unsaved: false, is_awaited: true }), []);
         assert_eq!(
             lifecycle.advance_catch_up(cx, OwnRows::default()),
-            [LifecycleEvent::CaughtUp, LifecycleEvent::Published]
+            [LifecycleEvent::CaughtUp, LifecycleEvent::Published, LifecycleEvent::Ready]
         );
         lifecycle.handle_long_pause(cx);
         assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Stale, true));
@@ -41,7 +42,10 @@ fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
         assert_eq!(lifecycle.check_name(cx), None);
         cx.env.now += FLEET_TIMEOUT;
         assert!(lifecycle.check_name(cx).is_some() && lifecycle.finish_recovery(cx).is_some());
-        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows::default()), [LifecycleEvent::Published]);
+        assert_eq!(
+            lifecycle.advance_catch_up(cx, OwnRows::default()),
+            [LifecycleEvent::Published, LifecycleEvent::Ready]
+        );
         assert_eq!(lifecycle.get_state(), LifecycleState::Stale);
     });
 }

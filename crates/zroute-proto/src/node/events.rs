@@ -87,7 +87,8 @@ impl Node {
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
             LifecycleEvent::Fenced(address) => self.start_departure(address),
-            LifecycleEvent::Published => self.env.events.push_back(Event::Ready),
+            LifecycleEvent::Published => self.env.events.push_back(Event::Published),
+            LifecycleEvent::Ready => self.env.events.push_back(Event::Ready),
         }
         self.dispatch_events();
     }

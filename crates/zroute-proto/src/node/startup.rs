@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 
-use super::Node;
+use super::{MemberView, Node};
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES, StartError, Startup};
 use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
@@ -59,7 +59,8 @@ impl Node {
         let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
         let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
         let mut contacts = contacts.or_else(|| derive_contacts(&listed_members));
-        if replicas[own_index].is_monotonic && listed_members.is_empty() {
+        let has_verified_table = replicas[own_index].is_monotonic && !replicas.get_table_writers().is_unverified;
+        if has_verified_table && listed_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
             let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
             members.retain(StoredMember::is_removed);
@@ -67,7 +68,7 @@ impl Node {
                 Some(Contacts { others, purged, members, alive_count: 1, member_count: 1, ..Contacts::default() });
         }
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
-        if replicas[own_index].is_monotonic {
+        if has_verified_table {
             lifecycle.resume_own_rows(replicas.has_saved_all_own_rows());
         }
         let mut node = Self {
@@ -128,13 +129,17 @@ impl Node {
         self.lifecycle.observe_holders(self.writer.is_disk_behind(), self.sync.count_regional_witnesses());
         // Without evidence of an earlier process, this step does not wait for the holders. The fresh table still does.
         let has_history = self.lifecycle.is_restart(&self.replicas);
-        if self.get_state() == LifecycleState::Recovering
+        if matches!(self.get_state(), LifecycleState::Recovering | LifecycleState::AwaitingQuorum)
             && (!has_history || self.check_disk())
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
         {
             self.dispatch_lifecycle_event(event);
         }
-        if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
+        if self.get_state() == LifecycleState::Recovering && !self.is_receiving_own_rows() {
+            let events = self.with_lifecycle(Lifecycle::postpone_quorum);
+            events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
+        }
+        if self.get_state().is_catching_up() {
             let mut own_rows = self.check_own_rows();
             own_rows.is_awaited |= awaits_seed;
             let events = self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, own_rows));
@@ -144,20 +149,38 @@ impl Node {
             }
             events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
         }
+        self.record_table_verification();
         self.advance_departure();
         self.lifecycle.schedule_check(&mut self.env);
     }
 
+    /// Saves whether the next process with this table must repeat the wait for the fleet.
+    fn record_table_verification(&mut self) {
+        let has_met_nobody = self.get_state() == LifecycleState::Stale && self.sync.is_holder_check_open();
+        let is_unverified =
+            self.lifecycle.needs_quorum(&self.replicas) || (has_met_nobody && self.lifecycle.has_lost_table());
+        if !self.is_fenced() && self.replicas.get_table_writers().is_unverified != is_unverified {
+            self.replicas.get_table_writers_mut().is_unverified = is_unverified;
+        }
+    }
+
     /// Tells the peers that this process can end its routes, once it accepts writes, and that it has a history.
     pub(super) fn publish_readiness(&mut self) {
-        if !self.topology[self.env.own_index].record.is_ready && self.get_state().accepts_writes() {
-            self.with_topology(Topology::mark_ready);
-        }
+        self.with_topology(Topology::update_readiness);
         if !self.topology[self.env.own_index].record.has_history
             && !self.replicas[self.env.own_index].replica.get_seen().is_empty()
         {
             self.with_topology(Topology::mark_history);
         }
+    }
+
+    fn is_receiving_own_rows(&self) -> bool {
+        self.writer.is_recovering(self.get_run_time()) || self.find_ahead_holder().is_some()
+    }
+
+    /// Returns a live member whose last answer had rows of this node that it lacks.
+    pub(super) fn find_ahead_holder(&self) -> Option<MemberView<'_>> {
+        self.sync.iter_ahead_holders().filter_map(|id| self.get_member(id)).find(|member| member.is_alive)
     }
 
     fn check_own_rows(&mut self) -> OwnRows {

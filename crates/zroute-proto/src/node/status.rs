@@ -22,7 +22,7 @@ use crate::wire::{Phase, RecordLink};
 /// A summary of a node's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// Progress of the start. The node accepts writes in [`Phase::Ready`].
+    /// Progress of the start.
     pub phase: Phase,
     /// The start has no table, and waits until enough members have said what they hold of this node's rows.
     pub awaits_quorum: bool,
@@ -211,9 +211,7 @@ impl Node {
             phase: self.get_state().get_phase(),
             awaits_quorum: self.lifecycle.needs_quorum(&self.replicas),
             expected_member_count: self.lifecycle.count_expected_members(&self.replicas),
-            awaited_holder: (self.sync.iter_ahead_holders().filter_map(|id| self.get_member(id)))
-                .find(|member| member.is_alive)
-                .map(|member| member.node.to_owned()),
+            awaited_holder: self.find_ahead_holder().map(|member| member.node.to_owned()),
             awaits_fleet: self.get_state().get_phase() == Phase::Joining
                 && !self.env.config.bootstrap
                 && !self.lifecycle.is_restart(&self.replicas),

@@ -152,7 +152,7 @@ impl Synchronizer {
     }
 
     pub(crate) fn start_anti_entropy(&mut self, cx: &mut Context<'_>) {
-        let interval = cx.env.add_jitter(if cx.state.get_phase() == Phase::Joining || cx.replicas.is_frozen() {
+        let interval = cx.env.add_jitter(if cx.state.get_map_phase() == Phase::Joining || cx.replicas.is_frozen() {
             get_fast_round_interval(cx)
         } else {
             ROUND_INTERVAL
@@ -173,10 +173,10 @@ impl Synchronizer {
         if candidates.is_empty() || cx.env.rng.random_ratio(1, 3) {
             candidates = cx.links.list_working_links(Link::is_in_region);
         }
-        if candidates.is_empty() || cx.state.get_phase() == Phase::Joining {
+        if candidates.is_empty() || cx.state.get_map_phase() == Phase::Joining {
             candidates = cx.links.list_working_links(|_| true);
         }
-        if cx.state.get_phase() == Phase::Joining {
+        if cx.state.get_map_phase() == Phase::Joining {
             // Only an established neighbor can end the wait for a whole link map.
             let is_established = |id| cx.get_owner(id).is_some_and(|member| member.is_established);
             let established = cx.links.list_working_links(|link| link.peer.is_some_and(|peer| is_established(peer.id)));
@@ -254,7 +254,8 @@ impl Synchronizer {
         });
         let is_name_running =
             predecessor.is_some_and(|member| cx.detector.has_current_heartbeat(cx.env.now, member.index));
-        let differences = Differences { phase: cx.state.get_phase(), entries, entry_stamps, heads, is_name_running };
+        let differences =
+            Differences { phase: cx.state.get_map_phase(), entries, entry_stamps, heads, is_name_running };
         cx.links.send_message(connection, Channel::Control, &Message::Differences(differences));
     }
 

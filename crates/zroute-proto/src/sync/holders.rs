@@ -116,7 +116,7 @@ impl Synchronizer {
             let query_time = self.holders.query_times.entry(id).or_insert(now);
             let is_provisional = self.holders.provisional_members.contains(&id);
             if *query_time != NEVER {
-                is_waiting |= !is_provisional || cx.state.get_phase() != Phase::Joining;
+                is_waiting |= !is_provisional || cx.state.get_map_phase() != Phase::Joining;
                 silent_count += usize::from(!is_provisional);
                 has_live_holder |=
                     self.holders.ahead_members.contains(&id) && cx.get_owner(id).is_some_and(OwnerState::is_alive);

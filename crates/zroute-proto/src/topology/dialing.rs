@@ -259,7 +259,7 @@ impl Topology {
         let has_link = cx.links.has_working_link();
         self.peering.unlinked_since = (!has_link).then(|| self.peering.unlinked_since.unwrap_or(cx.env.now));
         // A node that has lost all its links tries its previous neighbors first.
-        let is_searching = cx.state.get_phase() == Phase::Joining
+        let is_searching = cx.state.get_map_phase() == Phase::Joining
             || self.peering.unlinked_since.is_some_and(|since| cx.env.now >= since + SEARCH_INTERVAL);
         // A new server that has found other members only waits for them. The hubs keep searching.
         let is_waiting = self.peering.contacts.neighbors.is_empty()

@@ -107,6 +107,7 @@ impl Topology {
             superseded_incarnation: None,
             is_established: false,
             is_ready: false,
+            is_provisional: false,
             has_history: false,
             links: Vec::new(),
         };

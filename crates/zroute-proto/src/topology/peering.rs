@@ -156,7 +156,7 @@ impl Topology {
         let relay = if self.peering.has_pending_roles { self.assign_cross_link_roles(cx) } else { None };
         self.close_unneeded_links(cx, &selected);
         let is_settling = self.peering.short_since.is_some() && !self.peering.is_hub;
-        if is_settling || !self.peering.dials.is_empty() || cx.state.get_phase() == Phase::Joining {
+        if is_settling || !self.peering.dials.is_empty() || cx.state.get_map_phase() == Phase::Joining {
             cx.env.timers.schedule(Timer::Peering, cx.env.now + millis(100));
         }
         relay

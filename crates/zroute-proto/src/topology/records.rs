@@ -108,10 +108,17 @@ impl Topology {
         self.invalidate_own_record(cx);
     }
 
-    /// Publishes that this node has ended its start.
-    pub(crate) fn mark_ready(&mut self, cx: &mut Context<'_>) {
-        Arc::make_mut(&mut self.members[cx.env.own_index].record).is_ready = true;
-        self.invalidate_own_record(cx);
+    /// Publishes whether this node accepts writes, and whether it does so before the end of its start.
+    pub(crate) fn update_readiness(&mut self, cx: &mut Context<'_>) {
+        let (record, readiness) = (
+            &mut self.members[cx.env.own_index].record,
+            (cx.state.accepts_writes(), cx.state.accepts_writes() && cx.state.get_phase() != Phase::Ready),
+        );
+        if (record.is_ready, record.is_provisional) != readiness {
+            let record = Arc::make_mut(record);
+            (record.is_ready, record.is_provisional) = readiness;
+            self.invalidate_own_record(cx);
+        }
     }
 
     /// Publishes that this node has seen a dot of its name.

@@ -58,6 +58,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         superseded_incarnation: None,
         is_established: true,
         is_ready: true,
+        is_provisional: false,
         has_history: true,
         links,
     };

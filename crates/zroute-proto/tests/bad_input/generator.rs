@@ -221,6 +221,7 @@ impl<'a> Generator<'a> {
             superseded_incarnation: self.draw(),
             is_established: self.draw(),
             is_ready: self.draw(),
+            is_provisional: self.draw(),
             has_history: self.draw(),
             links,
         };

@@ -183,7 +183,7 @@ impl Driver {
             return;
         }
         self.next_renewal_time = now + RENEWAL_INTERVAL;
-        if self.agent.is_ready() && self.node.is_fresh() {
+        if self.agent.is_published() && self.node.is_fresh() {
             self.write_renewal();
         } else if !self.agent.table.is_fresh() {
             // The clock of earlier readers omits a suspension.
@@ -191,7 +191,7 @@ impl Driver {
         }
         self.maintain_feed();
         self.publish_commit();
-        if self.agent.is_ready() {
+        if self.agent.is_published() {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
         }
         if now >= self.next_restore_time {
@@ -245,7 +245,8 @@ impl Driver {
                     }
                 }
                 Event::SaveContacts(contacts) => drop(self.outputs.contacts.send(Some(contacts))),
-                Event::Ready => self.publish_table()?,
+                Event::Published => self.publish_table()?,
+                Event::Ready => self.report_readiness(),
                 Event::Fenced(message) => bail!(message),
                 Event::Rejected(rejection) => {
                     let (reason, quarantine) = (rejection.reason.as_str(), &self.agent.quarantine);
@@ -275,19 +276,27 @@ impl Driver {
     }
 
     fn publish_table(&mut self) -> anyhow::Result<()> {
-        let is_fresh = self.node.is_fresh();
+        if self.node.is_fresh() {
+            self.write_renewal();
+        }
+        self.node
+            .table_mut()
+            .publish()
+            .with_context(|| format!("cannot publish table-path {:?}", self.agent.constant_status.table_path))?;
+        self.agent.frontends.mark_published();
+        self.agent.is_published.store(true, Ordering::Release);
+        if !self.node.is_fresh() {
+            tracing::info!("accepting writes, and serving lookups as stale");
+        }
+        Ok(())
+    }
+
+    fn report_readiness(&mut self) {
+        let (is_fresh, row_count) = (self.node.is_fresh(), self.node.table().get_total_row_count());
         if is_fresh {
             self.write_renewal();
         }
-        let table = self.node.table_mut();
-        table
-            .publish()
-            .with_context(|| format!("cannot publish table-path {:?}", self.agent.constant_status.table_path))?;
-        let row_count = table.get_total_row_count();
-        self.agent.frontends.mark_published();
-        self.agent.is_ready.store(true, Ordering::Release);
         tracing::info!(row_count, is_fresh, startup_ms = self.get_time().as_millis() as u64, "ready");
-        Ok(())
     }
 
     pub(crate) fn submit_write(&mut self, write: Write, report_result: WriteCallback) {

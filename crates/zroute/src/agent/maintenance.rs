@@ -95,7 +95,7 @@ pub(super) async fn persist_health_ages(agent: Arc<Agent>, mut is_file_in_use: b
         });
         let Ok((is_outdated, ages)) = export.await else { return Ok(()) };
         if is_due {
-            if agent.is_ready() && ages.is_some() {
+            if agent.is_published() && ages.is_some() {
                 interval += interval / AGE_INTERVAL_DIVISOR;
             }
             due_time = Instant::now() + interval;

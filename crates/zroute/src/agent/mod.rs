@@ -67,7 +67,7 @@ pub(crate) struct Agent {
     constant_status: Status,
     /// The origin of the state machine's time, on a clock for which a suspension of the host is a pause.
     start_time: Duration,
-    is_ready: AtomicBool,
+    is_published: AtomicBool,
     /// The table is the previous process's, so it answers lookups before the agent is ready.
     pub(crate) has_resumed_table: bool,
     /// Conditions outside the protocol that need an operator's attention, by topic.
@@ -76,8 +76,8 @@ pub(crate) struct Agent {
 
 impl Agent {
     /// Returns whether the table is published.
-    pub(crate) fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Acquire)
+    pub(crate) fn is_published(&self) -> bool {
+        self.is_published.load(Ordering::Acquire)
     }
 
     /// Sets or clears the warning on `topic`, and logs it unless the same one is already set.

@@ -63,7 +63,7 @@ impl MuteImport {
         let import = Arc::new(self);
         loop {
             let import = import.clone();
-            if agent.is_ready() {
+            if agent.is_published() {
                 match agent.protocol.run_query(move |driver| import.write_mutes(driver)).await {
                     Ok(false) => {}
                     Ok(true) => break,

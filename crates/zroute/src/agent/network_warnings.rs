@@ -8,7 +8,7 @@ use super::peer_errors::WARNING_DURATION;
 
 impl Driver {
     pub(super) fn list_network_warnings(&self, status: &Status) -> Vec<String> {
-        let is_ready = self.agent.is_ready();
+        let is_ready = self.agent.is_published();
         let mut warnings = Vec::from_iter(self.peer_errors.list_warnings(self.get_time(), is_ready));
         warnings.extend(self.transport.find_lost_ip().map(|ip| {
             format!(

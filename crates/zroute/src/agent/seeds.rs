@@ -58,7 +58,7 @@ pub(super) async fn resolve_seeds(agent: Arc<Agent>, seeds: Vec<String>, gossip_
         }
         let warning = failures.first_key_value().map(|(name, error)| format!("cannot resolve seed {name}: {error}"));
         agent.set_warning("join", warning);
-        sleep(if failures.is_empty() && agent.is_ready() { RESOLVE_INTERVAL } else { RETRY_INTERVAL }).await;
+        sleep(if failures.is_empty() && agent.is_published() { RESOLVE_INTERVAL } else { RETRY_INTERVAL }).await;
     }
     Ok(())
 }

@@ -146,7 +146,7 @@ impl PreparedAgent {
             page_budget: Default::default(),
             constant_status,
             start_time,
-            is_ready: false.into(),
+            is_published: false.into(),
             has_resumed_table,
             warnings: Default::default(),
         });

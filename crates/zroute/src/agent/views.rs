@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
+use zroute_proto::wire::Phase;
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 use zroute_table::Standing;
 
@@ -121,7 +122,8 @@ impl Agent {
 
 impl Driver {
     fn get_status(&self) -> Status {
-        let (status, is_ready) = (self.node.get_status(), self.agent.is_ready());
+        let status = self.node.get_status();
+        let is_ready = self.agent.is_published() && status.phase == Phase::Ready;
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
         let mut warnings = self.list_network_warnings(&status);
         warnings.extend(describe_blocked_start(&status));

@@ -113,7 +113,7 @@ impl FromRef<RouterState> for Arc<Agent> {
 
 impl Agent {
     fn check_ready(&self) -> ApiResult<()> {
-        if self.is_ready() { Ok(()) } else { Err(ApiError::not_ready()) }
+        if self.is_published() { Ok(()) } else { Err(ApiError::not_ready()) }
     }
 
     fn check_fresh(&self) -> ApiResult<()> {

@@ -90,7 +90,7 @@ impl Listener {
     /// Serves connections until the task is aborted. They wait for the agent to be ready, for at most `startup_timeout`.
     pub(crate) async fn serve(self, api: Arc<ApiState>, request_runtime: Handle, startup_timeout: Duration) {
         let deadline = Instant::now() + startup_timeout;
-        while !api.agent.is_ready() && Instant::now() < deadline {
+        while !api.agent.is_published() && Instant::now() < deadline {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
         }
         let router = create_router(api.clone());

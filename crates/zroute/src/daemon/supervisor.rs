@@ -74,7 +74,7 @@ impl Supervisor {
             }
             lookup_heartbeat.probe_runtime(&runtimes.lookups);
             api_heartbeat.probe_runtime(&runtimes.requests);
-            let status = match (self.api.agent.is_ready(), self.api.agent.table.is_fresh()) {
+            let status = match (self.api.agent.is_published(), self.api.agent.table.is_fresh()) {
                 (false, _) => "joining the cluster",
                 (true, false) => "serving stale routes",
                 (true, true) => "serving",

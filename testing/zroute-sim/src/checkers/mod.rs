@@ -170,7 +170,7 @@ impl Evidence {
     /// regional quorum. The others may hold writes that its disk has lost, so it may wait for them.
     fn is_starting_in_minority(&self, host: HostIndex) -> bool {
         let health = &self.health.hosts[host];
-        if !health.has_lost_table || health.state != ProcessState::Running || self.views[host].is_ready {
+        if !health.has_lost_table || health.state != ProcessState::Running {
             return false;
         }
         let components = self.health.find_current_components(|other| !self.is_undiscoverable(other));

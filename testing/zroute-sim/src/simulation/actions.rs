@@ -268,8 +268,10 @@ impl Simulation {
         for (owner, view) in self.evidence.views[host].owners.iter_mut().enumerate() {
             view.generation += u32::from(!has_resumed_table || !kept_owners.contains(&owner));
         }
-        self.evidence.health.hosts[host].has_lost_table =
-            !has_resumed_table && (self.fleet.hosts[host].start_count > 1 || self.evidence.get_owner(host) != host);
+        if !has_resumed_table {
+            self.evidence.health.hosts[host].has_lost_table =
+                self.fleet.hosts[host].start_count > 1 || self.evidence.get_owner(host) != host;
+        }
         self.evidence.health.record_process_state(now, host, ProcessState::Running);
         let knowledge = &mut self.evidence.knowledge.hosts[host];
         knowledge.record_start(now, disk, has_resumed_table);

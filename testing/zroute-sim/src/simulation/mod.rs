@@ -231,6 +231,7 @@ impl Simulation {
                     // The member can return before the next periodic scan, which would then miss the purge.
                     has_purged |= self.get_node(host).is_some_and(|node| node.get_member(id).is_none());
                 }
+                Event::Ready => self.evidence.health.hosts[host].has_lost_table = false,
                 Event::RowsChanged { .. } => self.evidence.views[host].mutation_count = None,
                 Event::WaitDone { id, report } => self.wait_reports[id.0 as usize] = Some(report),
                 Event::Rejected(rejection) => self.rejections.push((host, rejection)),

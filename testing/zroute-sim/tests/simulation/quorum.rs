@@ -1,5 +1,6 @@
 //! Starts without a table, which take no silence as proof that their disk is current.
 
+use zroute_proto::wire::Phase;
 use zroute_sim::{
     Action, ClientWrite, DiskMode, DiskState, FleetOptions, HostIndex, LinkEffect, LinkFault, Simulation, Topology,
     WriteOutcome,
@@ -19,6 +20,20 @@ fn assert_start_waits(simulation: &mut Simulation, host: HostIndex) -> TestResul
     let outcome = simulation.send_write(host, ClientWrite::set_state([0], State::Running))?;
     assert!(matches!(outcome, WriteOutcome::Refused(_)), "{outcome:?}");
     assert!(simulation.get_node(host).unwrap().get_status().awaits_quorum);
+    Ok(())
+}
+
+/// Checks that the rebooted `host` accepts a write and routes it as stale after 14 s, and that its start waits for a minute.
+fn assert_reboot_stays_stale(simulation: &mut Simulation, host: HostIndex) -> TestResult {
+    simulation.run_for(seconds(14.0))?;
+    simulation.start_instance(host, 0)?;
+    for _ in 0..60 {
+        simulation.run_for(seconds(1.0))?;
+        assert!(!simulation.is_fresh(host));
+    }
+    assert_eq!(simulation.get_routed_keys(host, host), [0]);
+    let status = simulation.get_node(host).unwrap().get_status();
+    assert!(status.awaits_quorum && status.phase != Phase::Ready, "{status:?}");
     Ok(())
 }
 
@@ -50,7 +65,12 @@ fn minority_that_reboots_late_in_a_cut_does_not_count_itself_as_the_fleet() -> T
         simulation.run_for(seconds(30.0))?;
         simulation.apply_to_hosts(&region, Action::Reboot)?;
         simulation.apply_to_hosts(&region, |host| Action::Start(host, DiskState::Current))?;
-        assert_start_waits(simulation, region[0])?;
+        assert_reboot_stays_stale(simulation, region[0])?;
+        assert!(region.iter().all(|host| simulation.get_routed_keys(*host, region[0]) == [0]));
+        // The table of such a start gives the next one no quorum.
+        simulation.apply_action(Action::KeepTable(region[0]))?;
+        simulation.restart_agent(region[0], DiskState::Current)?;
+        assert_reboot_stays_stale(simulation, region[0])?;
         simulation.heal_paths(0).map(drop)
     })
 }
@@ -74,9 +94,7 @@ fn region_that_is_cut_off_admits_its_own_server() -> TestResult {
     })
 }
 
-/// K511: a peer that has restarted cannot tell whether it has missed the owner's last writes.
 #[test]
-#[should_panic(expected = "reaches its whole region, and is not fresh")]
 fn region_that_is_cut_off_admits_its_own_server_after_a_peer_restart() {
     const PEER: HostIndex = 0;
     let scenario = |simulation: &mut Simulation| {
@@ -145,10 +163,24 @@ fn old_disk_waits_for_the_only_holder_of_a_stop() {
 }
 
 #[test]
+fn reboot_beside_a_ready_neighbor_turns_fresh_although_most_members_are_dead() -> TestResult {
+    run_scenario(&[("nrt", 4), ("syd", 3)], |simulation| {
+        simulation.apply_to_hosts(&[0, 2, 3, 5, 6], Action::Kill)?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::Reboot(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(OWNER))?;
+        assert_eq!(simulation.get_routed_keys(OWNER, 4), INITIAL_KEYS);
+        Ok(())
+    })
+}
+
+#[test]
 fn removal_of_dead_members_ends_the_wait() -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
         simulation.apply_to_hosts(&[OWNER, 2, 3], Action::Reboot)?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
         assert_start_waits(simulation, OWNER)?;
         simulation.apply_action(Action::RemoveMember(0, 3))?;
         simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
@@ -238,7 +270,12 @@ fn first_server_that_reboots_right_after_the_second_has_joined_waits_for_it() ->
         simulation.get_config_mut(0).bootstrap = false;
         simulation.isolate_hosts(0, &[0])?;
         simulation.apply_action(Action::Start(0, DiskState::Current))?;
-        assert_start_waits(&mut simulation, 0)?;
+        if disk_mode == DiskMode::Full {
+            // The full disk has lost its contacts, so it looks restored.
+            assert_start_waits(&mut simulation, 0)?;
+        } else {
+            assert_reboot_stays_stale(&mut simulation, 0)?;
+        }
         simulation.heal_paths(0)?;
     }
     Ok(())

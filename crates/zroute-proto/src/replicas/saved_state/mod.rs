@@ -47,6 +47,8 @@ pub(crate) struct TableWriters {
     pub assigned: Vec<DotRange>,
     /// The start of the first writer since the last merge of unseen dots. No other history has superseded its changes.
     pub min_repeat_version: Option<u64>,
+    /// No process of the table has reached the fleet, so the next one starts as if it had no table.
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

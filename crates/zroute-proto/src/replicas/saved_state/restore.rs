@@ -248,6 +248,7 @@ impl ReplicaStore {
             sequence: RESTORED_SEQUENCE,
             is_established: state.is_monotonic || !replica.get_seen().is_empty(),
             is_ready: !state.is_start_overdue,
+            is_provisional: false,
             has_history: !replica.get_seen().is_empty(),
             links: Vec::new(),
         };
