@@ -71,15 +71,20 @@ fn one_of_two_copies_of_a_memory_exits_after_a_heal_and_both_stops_hold() -> Tes
     Ok(())
 }
 
-/// The deletes differ too, so the owner first asks only for the peer's registers.
+/// At some of the delays, the cut loses the owner's query for the versions that it lacks, and it repeats that afterwards.
 #[test]
-fn writes_after_a_revert_are_kept_if_both_histories_have_the_same_versions() -> TestResult {
-    run_scenario(THREE_REGIONS, |simulation| {
-        revert_write(simulation, ClientWrite::Changes(vec![(2, None), (3, None)]))?;
-        simulation
-            .commit_write(OWNER, ClientWrite::Changes(vec![(0, Some(State::Stopped)), (4, Some(State::Draining))]))?;
-        simulation.run_until_converged()?;
-        assert_rows(simulation, OWNER, [&[1], &[], &[0, 4]]);
-        Ok(())
+fn writes_after_a_revert_are_kept_if_both_histories_end_at_the_same_version() -> TestResult {
+    (0..12).try_for_each(|step| {
+        run_scenario(&[("syd", 1), ("ams", 1)], |simulation| {
+            revert_write(simulation, ClientWrite::Changes(vec![(2, None), (3, None)]))?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.get_neighbors(OWNER) == [0])?;
+            simulation.run_for(seconds(0.1 * f64::from(step)))?;
+            simulation.isolate_hosts(0, &[OWNER])?;
+            simulation.commit_write(OWNER, ClientWrite::set_state([0, 4], State::Stopped))?;
+            simulation.run_for(seconds(3.0))?;
+            simulation.heal_paths(0)?;
+            assert_rows(simulation, OWNER, [&[1], &[], &[0, 4]]);
+            Ok(())
+        })
     })
 }
