@@ -38,6 +38,10 @@ No design can do better without a clock, since both orders of two concurrent wri
 ## Wrong guesses
 
 - A replica's journal would shrink by itself once a gap closed. It kept 30 KB of dropped tombstones until the next delete.
+- The last 64 tombstones of a name would do. A tester found that 64 ordinary deletes, days after a clean heal, dropped the lost history's one tombstone, and so unrouted
+  all rows of the other (K600). Now a merge keeps the tombstones of each history for good: at most 64, or 1 KB.
+- Running siblings with one app and address would be interchangeable. If only one has a check or a lease, showing the other keeps a crashed instance routed (K601).
+- The dot of a verdict would tell all about it. In 150,000 random histories its client's write was unseen, or in conflict, while the verdict was neither.
 - A peer would never send dots below its writer's record. The fuzzer did, and the saved state then differed from memory.
 
 ## Left open

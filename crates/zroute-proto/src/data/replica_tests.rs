@@ -168,7 +168,9 @@ impl Node {
     }
 
     fn merge_snapshot(&mut self, (snapshot, known_writes): &(Snapshot, WriteSet)) {
-        if self.replica.has_seen_omitted_entries(snapshot, &DotSet::default()) && !self.replica.covers(&snapshot.seen) {
+        // Anti-entropy also merges a neighbor that has the same dots, if their digests differ.
+        let is_useful = !self.replica.covers(&snapshot.seen) || *self.replica.get_seen() == snapshot.seen;
+        if self.replica.has_seen_omitted_entries(snapshot, &DotSet::default()) && is_useful {
             assert!(self.replica.prepare_entries(snapshot));
             self.store.table.reserve(128, 4096).unwrap();
             self.replica.merge(&mut self.store, snapshot);
@@ -333,7 +335,7 @@ impl World {
     }
 
     fn sync_all_nodes(&mut self) {
-        for sender in (0..NODE_COUNT).chain(0..NODE_COUNT) {
+        for sender in (0..NODE_COUNT).cycle().take(3 * NODE_COUNT) {
             let receiver = (sender + 1) % NODE_COUNT;
             self.run_step(&Step::Sync { sender, receiver, is_delayed: false });
             self.check_node(receiver);
@@ -343,6 +345,10 @@ impl World {
     /// Returns whether the last write of `key` is ordered with all other writes of it, and with all deletes.
     fn is_last_write_ordered(&self, key: usize) -> bool {
         let Some((last_index, last)) = self.find_last_write(0, key) else { return false };
+        // A verdict can bring a row whose write is lost.
+        if self.nodes[0].find_row(key).is_some_and(|row| row.write_index > last_index) {
+            return false;
+        }
         // A verdict repeats its row, which any delete that the verdict did not know may have ended.
         let mut later_writes = self.iter_known_writes(0).filter(|(index, _)| *index > last_index);
         if later_writes.any(|(_, write)| write.request == Request::Verdict(key))
@@ -383,6 +389,19 @@ proptest! {
             let expected = (last.request != Request::Delete(key)).then_some((index, standing));
             prop_assert_eq!(world.nodes[0].find_row(key).map(|row| (row.write_index, row.standing)), expected);
         }
+    }
+
+    #[test]
+    fn later_deletes_make_no_conflict_after_a_heal(steps in generate_steps()) {
+        let mut world = World::run_steps(&steps);
+        world.sync_all_nodes();
+        let list_standings = |world: &World| [0, 1, 2].map(|key| world.nodes[0].find_row(key).map(|row| row.standing));
+        let expected = list_standings(&world);
+        world.run_step(&Step::Restart { host: 0, is_live_boot: true });
+        for request in [Request::DeleteMany, Request::DeleteMany, Request::Replace] {
+            world.submit_write(0, request);
+        }
+        prop_assert_eq!(list_standings(&world), expected);
     }
 
     #[test]

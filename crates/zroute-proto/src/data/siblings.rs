@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zroute_table::{Row, Standing, State};
 
-use super::change::{Change, ChangeIter};
+use super::change::{Change, ChangeIter, Content};
+use super::health::Health;
 use super::label::NodeId;
 use super::replica::{Entry, Replica};
 use super::store::Store;
@@ -122,16 +123,18 @@ fn is_superseded(lineage: &Lineage, earlier: &Entry<'_>, later: &Entry<'_>) -> b
 
 /// Returns the entry that the key's row shows, and its standing. `entries` must not be empty.
 ///
-/// Concurrent entries agree if all have one state, and the running ones of the live boot have one app and address.
+/// Concurrent entries agree if all have one state, and the running ones of the live boot differ only in verdicts.
 pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -> (Entry<'a>, Standing) {
     let get_write_dot = |entry: &Entry<'_>| entry.change.get_write_dot(entry.dot);
     let get_state = |entry: &Entry<'_>| entry.change.content.map(|content| content.state);
     let get_standing = |entry: &Entry<'_>| {
         entry.change.get_standing(history.get_standing(entry.change.id, entry.dot, get_write_dot(entry)))
     };
-    // A verdict on a write that another has superseded counts only for the key's version.
+    // A verdict on a write that another has superseded counts only for the key's version. That write may be unseen.
     let is_obsolete = |entry: &&Entry<'_>| {
-        entries.iter().any(|other| history.get_lineage().is_before(get_write_dot(entry), get_write_dot(other)))
+        entries
+            .iter()
+            .any(|other| history.get_lineage().is_unseen_dot_before(get_write_dot(entry), get_write_dot(other)))
     };
     let candidates = || entries.iter().filter(|entry| !is_obsolete(entry));
     let get_priority = |entry: &&Entry<'_>| {
@@ -147,12 +150,15 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
         )
     };
     let shown = *candidates().max_by_key(get_priority).unwrap_or(&entries[0]);
-    let get_target = |entry: &Entry<'a>| entry.change.content.map(|content| (content.app, content.address));
+    let get_written_fields = |entry: &Entry<'a>| {
+        let Health { ttl_seconds, check, .. } = Health::decode(entry.change.content?.health);
+        Some((Content { health: &[], ..entry.change.content? }, ttl_seconds, check))
+    };
     let disagrees = |other: &Entry<'a>| {
         let is_rival = get_state(other) == Some(State::Running as u8) && history.is_of_live_boot(other.dot);
         get_state(other) != get_state(&shown)
             || other.change.has_conflict_verdict()
-            || (is_rival && get_target(other) != get_target(&shown))
+            || (is_rival && get_written_fields(other) != get_written_fields(&shown))
     };
     match get_standing(&shown) {
         standing if standing == Standing::Removed || !candidates().any(disagrees) => (shown, standing),

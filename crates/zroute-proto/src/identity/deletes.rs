@@ -3,6 +3,9 @@
 //! A tombstone tells which row a delete has ended, to a history that did not know the delete. It stays until
 //! [`KEPT_TOMBSTONE_COUNT`] others are after it, also if its key is written again. So the tombstones depend only on the
 //! dots that a replica has seen, and not on their order of arrival.
+//!
+//! Deletes after a merge of histories do not count against the tombstones before it. Dropping one of those would make
+//! conflicts of the other history's rows, long after the merge has shown that they are none.
 
 use std::collections::BTreeMap;
 
@@ -180,11 +183,12 @@ impl Deletes {
         let counts = self.writers.iter().map(|deletes| (deletes.writer, deletes.tombstones.len()));
         let counts = SmallVec::<[_; 4]>::from_iter(counts.filter(|(_, count)| *count > 0));
         for deletes in self.writers.iter_mut().filter(|deletes| !deletes.tombstones.is_empty()) {
-            let complete_end = get_complete_end(deletes.writer);
+            let (complete_end, line_start) = (get_complete_end(deletes.writer), lineage.get_line_start(deletes.writer));
             while let Some((&version, &key)) = deletes.tombstones.first_key_value() {
                 let dot = deletes.writer.get_dot(version);
-                let later_writers =
-                    counts.iter().filter(|(id, _)| *id != dot.writer && lineage.is_before_writer(dot, *id));
+                let later_writers = counts.iter().filter(|(id, _)| {
+                    *id != dot.writer && lineage.get_line_start(*id) == line_start && lineage.is_before_writer(dot, *id)
+                });
                 let later_count = deletes.tombstones.len() - 1 + later_writers.map(|(_, count)| count).sum::<usize>();
                 if version >= complete_end || later_count < kept_count {
                     break;

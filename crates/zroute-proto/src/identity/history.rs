@@ -371,7 +371,9 @@ impl History {
     }
 
     fn may_be_deleted(&self, id: &str, dot: Dot, write_dot: Dot) -> bool {
-        self.exceptions.as_ref().is_some_and(|rare| rare.possibly_deleted.contains(dot))
+        self.exceptions
+            .as_ref()
+            .is_some_and(|rare| [dot, write_dot].into_iter().any(|dot| rare.possibly_deleted.contains(dot)))
             || self.deletes.find_tombstones(id, 0).iter().any(|delete| !self.lineage.is_before(*delete, write_dot))
     }
 

@@ -52,6 +52,8 @@ struct Fork {
 #[derive(Clone, Debug)]
 struct Writer {
     record: WriterRecord,
+    /// The last writer on the path of parents that has merged several histories, or else the first. It can be this one.
+    line_start: WriterId,
     /// No other writer has this one's record in its base.
     is_leaf: bool,
     /// The replica has seen the whole base.
@@ -152,9 +154,17 @@ impl Lineage {
                 self.writers[index].is_leaf = false;
             }
         }
+        let is_continuation = |parent: &WriterId| record.added.iter_ranges().all(|range| range.writer == *parent);
+        let line_start = record.parent.filter(is_continuation).map_or(record.id, |parent| self.get_line_start(parent));
         self.writers.reserve_exact(1);
-        self.writers.insert(index, Writer { record: record.clone(), is_leaf: true, has_base: false, fork: None });
+        self.writers
+            .insert(index, Writer { record: record.clone(), line_start, is_leaf: true, has_base: false, fork: None });
         true
+    }
+
+    /// Returns a value that a writer shares with those before it, back to the last merge of several histories.
+    pub(crate) fn get_line_start(&self, id: WriterId) -> WriterId {
+        self.find_writer(id).map_or(id, |writer| writer.line_start)
     }
 
     /// Returns the base of `id`.
