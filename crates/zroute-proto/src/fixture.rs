@@ -86,7 +86,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         is_established: true,
         is_ready: true,
         is_provisional: false,
-        has_history: true,
+        last_writer: Some(WRITER),
         links: Vec::new(),
     };
     MapEntry { record, removal: None, death: None }

@@ -134,7 +134,7 @@ impl From<MemberFields> for StoredMember {
             superseded_incarnation: None,
             is_ready: true,
             is_provisional: false,
-            has_history: true,
+            last_writer: None,
             links: Vec::new(),
         };
         Self { record: record.into(), removal }

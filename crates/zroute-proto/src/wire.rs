@@ -88,8 +88,8 @@ pub struct LinkRecord {
     pub is_ready: bool,
     /// It does so before the end of its start, so it may not know of most members.
     pub is_provisional: bool,
-    /// The node has seen a dot of its name. Otherwise it makes no table incomplete.
-    pub has_history: bool,
+    /// The last writer of its name that the node knows. Without one, it makes no table incomplete.
+    pub last_writer: Option<WriterId>,
     /// Neighbors, in ascending order of id.
     pub links: Vec<RecordLink>,
 }

@@ -83,7 +83,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         is_established: true,
         is_ready: true,
         is_provisional: false,
-        has_history: true,
+        last_writer: Some(workload::WRITER),
         links: Default::default(),
     };
     let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, removal: None, death: None });

@@ -124,6 +124,11 @@ impl History {
         self.exceptions.get_or_insert_default()
     }
 
+    /// Returns the last writer, unless no dot has been seen.
+    pub(crate) fn find_last_writer(&self) -> Option<WriterId> {
+        (!self.seen.is_empty()).then(|| self.lineage.get_last_writer())
+    }
+
     /// Returns whether any dot is more than a writer's record.
     pub(crate) fn has_changes(&self) -> bool {
         self.seen.count_dots() > self.lineage.count_records() as u64

@@ -201,12 +201,12 @@ impl Lifecycle {
     }
 
     /// Records that a neighbor in `phase` has sent its link map and heads.
-    pub(crate) fn record_map_sync(&mut self, env: &mut Environment, phase: Phase) {
+    pub(crate) fn record_map_sync(&mut self, cx: &mut Context<'_>, phase: Phase) {
         if self.state.get_map_phase() == Phase::Joining {
             self.best_neighbor_phase = self.best_neighbor_phase.max(Some(phase));
-            self.name_check.record_map();
-            self.first_map_at.get_or_insert(env.now);
-            env.timers.schedule(Timer::Startup, env.now);
+            self.name_check.record_map(cx.get_run_time());
+            self.first_map_at.get_or_insert(cx.env.now);
+            cx.env.timers.schedule(Timer::Startup, cx.env.now);
         }
     }
 

@@ -1,6 +1,7 @@
 //! [`NameCheck`]: whether another live process has the name of a starting node.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::FLEET_TIMEOUT;
@@ -10,9 +11,10 @@ use crate::wire::{MapEntry, Phase};
 
 /// A node that has heard for this long that another process with its name is alive refuses to start. A dead one is gone.
 pub(super) const NAME_CONFLICT_TIMEOUT: Duration = millis(12_000);
-/// Link maps after which a node takes a name whose last holder no peer has verified as dead. One arrives with each round of
-/// anti-entropy, so a peer that has just restarted has about 2 s to find that holder.
+/// Link maps after which a node takes a name whose last holder no peer has verified as dead, and the least time from the
+/// first to the last of them. A peer that has just restarted has that long to find the holder.
 const MAX_UNVERIFIED_MAP_COUNT: usize = 6;
+const MIN_UNVERIFIED_MAP_SPAN: Duration = millis(2000);
 
 const _: () = assert_ascending(&[WITHDRAWAL_TIMEOUT, NAME_CONFLICT_TIMEOUT]);
 
@@ -46,18 +48,27 @@ pub(super) struct NameCheck {
     /// A peer's last entry under this node's name had an unverified death.
     is_predecessor_unverified: bool,
     map_count: usize,
+    /// The run times of the first and the last link map.
+    map_times: Range<Duration>,
 }
 
 impl NameCheck {
     pub(super) fn new(is_previous_host: bool) -> Self {
-        Self { conflict: None, is_previous_host, is_predecessor_unverified: false, map_count: 0 }
+        Self {
+            conflict: None,
+            is_previous_host,
+            is_predecessor_unverified: false,
+            map_count: 0,
+            map_times: Range::default(),
+        }
     }
 
     pub(super) fn get_conflicting_address(&self) -> Option<SocketAddr> {
         self.conflict.map(|conflict| conflict.address)
     }
 
-    pub(super) fn record_map(&mut self) {
+    pub(super) fn record_map(&mut self, run_time: Duration) {
+        self.map_times = if self.map_count == 0 { run_time } else { self.map_times.start }..run_time;
         self.map_count += 1;
     }
 
@@ -98,11 +109,12 @@ impl NameCheck {
     pub(super) fn get_status(&self, neighbor_phase: Option<Phase>) -> NameStatus {
         // A peer that is starting does not know yet who is alive. In a cold start none knows, so the wait is bounded.
         let is_verified = neighbor_phase == Some(Phase::Ready) && !self.is_predecessor_unverified;
-        let required_count = if self.is_previous_host || is_verified { 1 } else { MAX_UNVERIFIED_MAP_COUNT };
+        let has_waited = self.map_count >= MAX_UNVERIFIED_MAP_COUNT
+            && self.map_times.end >= self.map_times.start + MIN_UNVERIFIED_MAP_SPAN;
         match self.conflict {
             Some(conflict) if conflict.is_proven => NameStatus::Taken(conflict.address),
             Some(_) => NameStatus::Contested,
-            None if self.map_count >= required_count => NameStatus::Free,
+            None if has_waited || (self.map_count > 0 && (self.is_previous_host || is_verified)) => NameStatus::Free,
             None => NameStatus::Unknown,
         }
     }

@@ -313,7 +313,7 @@ impl Node {
             self.dispatch_events();
         }
         if heads.is_some() && !missing.includes_own_name {
-            self.lifecycle.record_map_sync(&mut self.env, phase);
+            self.with_lifecycle(|lifecycle, cx| lifecycle.record_map_sync(cx, phase));
         }
     }
 

@@ -67,6 +67,7 @@ impl Node {
             if events.next_if_eq(&(index, DetectorEvent::Returned)).is_some() {
                 self.dispatch_detector_event(index, DetectorEvent::Returned);
             }
+            deadline = deadline.min(self.replicas.follow_pending_boot(&mut self.env, index));
             deadline = deadline.min(self.replicas.follow_history(&mut self.env, index));
             while let Some((_, event)) = events.next_if(|(subject, _)| *subject == index) {
                 self.dispatch_detector_event(index, event);
@@ -231,8 +232,9 @@ impl Node {
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
         self.merge_removal(index, entry.removal.as_ref());
         self.revise_death(index, &entry);
+        let is_dead = entry.death.is_some();
         let is_newly_established = self.topology.replace_entry(&mut self.env, index, entry);
-        self.replicas.observe_record(&mut self.env, index, &self.topology[index].record);
+        self.replicas.observe_record(&mut self.env, index, &self.topology[index].record, is_dead);
         if is_newly_established {
             self.replicas.repeat_confirmation(&mut self.env, index);
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));

@@ -164,14 +164,11 @@ impl Node {
         }
     }
 
-    /// Tells the peers that this process can end its routes, once it accepts writes, and that it has a history.
+    /// Tells the peers that this process can end its routes, once it accepts writes, and which writer it knows last.
     pub(super) fn publish_readiness(&mut self) {
         self.with_topology(Topology::update_readiness);
-        if !self.topology[self.env.own_index].record.has_history
-            && !self.replicas[self.env.own_index].replica.get_seen().is_empty()
-        {
-            self.with_topology(Topology::mark_history);
-        }
+        let last_writer = self.replicas[self.env.own_index].replica.history.find_last_writer();
+        self.with_topology(|topology, cx| topology.update_last_writer(cx, last_writer));
     }
 
     fn is_receiving_own_rows(&self) -> bool {

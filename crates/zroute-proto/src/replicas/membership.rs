@@ -42,7 +42,7 @@ impl ReplicaStore {
         let mut member = OwnerState::new(id, index, region, Liveness::Dead);
         member.replica.history.set_live_boot_id(record.boot_id);
         member.replica.history.changes = Default::default();
-        self.insert_owner(OwnerState { is_established, is_muted, has_history: record.has_history, ..member });
+        self.insert_owner(OwnerState { is_established, is_muted, announced_writer: record.last_writer, ..member });
         self.report_member_change(env, index);
     }
 
@@ -101,13 +101,18 @@ impl ReplicaStore {
         retry_at
     }
 
-    /// Adopts what an owner's new link record says.
-    pub(crate) fn observe_record(&mut self, env: &mut Environment, index: OwnerIndex, record: &LinkRecord) {
+    /// Adopts what an owner's new link record says. With `is_dead`, its sender counts the owner as dead.
+    pub(crate) fn observe_record(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        record: &LinkRecord,
+        is_dead: bool,
+    ) {
         self.members[index].is_established = record.is_established;
-        self.members[index].has_history = record.has_history;
         // A peer has derived a restored record from its table or its disk.
         if record.sequence != RESTORED_SEQUENCE {
-            self.set_live_boot(env, index, record.boot_id);
+            self.observe_boot(env, index, record, is_dead);
         }
         let overdue_at = self.update_readiness(env, index, record.is_ready);
         env.timers.schedule(Timer::Liveness, overdue_at);

@@ -255,6 +255,7 @@ impl ReplicaStore {
 
     /// Draws the conclusions from dots that are committed.
     pub(super) fn publish_new_dots(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.follow_pending_boot(env, index);
         self.publish_history(env, index);
         self.release_held_transactions(env, index);
         self.check_confirmation(env, index);

@@ -6,6 +6,7 @@ mod admission;
 mod apply;
 mod deferral;
 mod gaps;
+mod live_boot;
 mod membership;
 mod merge;
 mod overflow;

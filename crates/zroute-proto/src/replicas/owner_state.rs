@@ -3,6 +3,7 @@
 use zroute_table::{OwnerIndex, RegionIndex};
 
 use super::deferral::Deferral;
+use super::live_boot::PendingBoot;
 use super::visibility::Visibility;
 use crate::data::label::NodeId;
 use crate::data::load_backup::LoadBackup;
@@ -79,8 +80,9 @@ pub(crate) struct OwnerState {
     pub is_removed: bool,
     /// The owner has checked its disk, according to its link record.
     pub is_established: bool,
-    /// See [`LinkRecord::has_history`](crate::wire::LinkRecord::has_history).
-    pub(super) has_history: bool,
+    /// See [`LinkRecord::last_writer`](crate::wire::LinkRecord::last_writer).
+    pub(super) announced_writer: Option<WriterId>,
+    pub(super) pending_boot: Option<Box<PendingBoot>>,
     pub(super) readiness: Readiness,
     /// The owner has been dead since its last confirmation. Without that evidence, a record of another boot may be an
     /// outdated one.
@@ -119,7 +121,8 @@ impl OwnerState {
             is_purged: false,
             is_removed: false,
             is_established: false,
-            has_history: false,
+            announced_writer: None,
+            pending_boot: None,
             readiness: Readiness::Ready,
             has_died: false,
             is_witnessed: false,

@@ -144,7 +144,7 @@ fn death_verifies_a_reboot_until_the_owner_confirms_the_replica() {
         replicas.save_state(env, true, |_| (create_address(2), None));
         let Receiver { mut fixture, index } = if is_restarted { receiver.restart() } else { receiver };
         fixture.replicas.mark_alive(&mut fixture.env, index, START);
-        fixture.replicas.observe_record(&mut fixture.env, index, &record);
+        fixture.replicas.observe_record(&mut fixture.env, index, &record, false);
         assert_eq!(fixture.replicas[index].visibility.may_lack_rows, is_confirmed, "is_restarted: {is_restarted}");
     }
 }

@@ -1,4 +1,4 @@
-//! What follows from an owner's history for all of its rows at once: the live boot, removals, the drain and mutes.
+//! What follows from an owner's history for all of its rows at once: removals, the drain and mutes.
 
 use zroute_table::OwnerIndex;
 
@@ -97,22 +97,6 @@ impl ReplicaStore {
             }
             self.update_visibility(env, index);
         }
-    }
-
-    /// Routes only the rows that were written in the boot `boot_id`, once its process has confirmed the replica.
-    ///
-    /// An outdated link record can name an earlier boot, so the rows are hidden until then.
-    pub(super) fn set_live_boot(&mut self, env: &mut Environment, index: OwnerIndex, boot_id: u64) {
-        let member = &mut self.members[index];
-        if member.replica.history.get_live_boot_id() == boot_id {
-            return;
-        }
-        member.replica.history.set_live_boot_id(boot_id);
-        if member.is_alive() {
-            self.mark_unconfirmed(index, env.now);
-        }
-        self.update_visibility(env, index);
-        self.publish_history(env, index);
     }
 
     /// Hides or restores the writers that `removal` names.

@@ -120,6 +120,7 @@ impl OwnerState {
         (self.has_died || self.readiness == Readiness::Overdue)
             && history.has_changes()
             && !history.has_changes_of_live_boot()
+            && (self.readiness == Readiness::Overdue || !self.is_record_outdated(history.get_live_boot_id()))
     }
 
     /// Returns whether none of the rows may be routed, not even as last known.
@@ -127,6 +128,7 @@ impl OwnerState {
         !self.shows_rows()
             || self.is_masked()
             || self.has_outdated_standings()
+            || self.has_unverified_boot()
             || self.replica.is_drained()
             || self.is_awaiting_catch_up()
     }
@@ -168,7 +170,7 @@ impl OwnerState {
             _ if self.unfinished_merge.is_some() => true,
             _ if !self.replica.get_seen().is_empty() || self.replica.is_loading => true,
             Confirmation::Answered { target, .. } => !target.is_empty(),
-            _ => self.is_established && self.has_history,
+            _ => self.is_established && self.announced_writer.is_some(),
         };
         Visibility {
             routes,
@@ -177,7 +179,7 @@ impl OwnerState {
             may_lack_rows: self.may_be_alive()
                 && self.shows_rows()
                 && may_have_rows
-                && (!self.is_current() || self.has_unmonitored_routes()),
+                && (!self.is_current() || self.pending_boot.is_some() || self.has_unmonitored_routes()),
             is_listed: self.is_listed(),
         }
     }

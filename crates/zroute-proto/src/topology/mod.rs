@@ -108,7 +108,7 @@ impl Topology {
             is_established: false,
             is_ready: false,
             is_provisional: false,
-            has_history: false,
+            last_writer: None,
             links: Vec::new(),
         };
         let mut topology = Self {

@@ -11,6 +11,7 @@ use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
 use crate::encoding::{count_encoded_bytes, hash_pair};
 use crate::environment::Environment;
+use crate::identity::dots::WriterId;
 use crate::identity::removal::MAX_REMOVED_WRITERS;
 use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
@@ -121,9 +122,13 @@ impl Topology {
         }
     }
 
-    /// Publishes that this node has seen a dot of its name.
-    pub(crate) fn mark_history(&mut self, cx: &mut Context<'_>) {
-        Arc::make_mut(&mut self.members[cx.env.own_index].record).has_history = true;
+    /// Publishes the last writer of this node's name.
+    pub(crate) fn update_last_writer(&mut self, cx: &mut Context<'_>, last_writer: Option<WriterId>) {
+        let record = &mut self.members[cx.env.own_index].record;
+        if record.last_writer == last_writer {
+            return;
+        }
+        Arc::make_mut(record).last_writer = last_writer;
         self.invalidate_own_record(cx);
     }
 

@@ -59,7 +59,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         is_established: true,
         is_ready: true,
         is_provisional: false,
-        has_history: true,
+        last_writer: Some(WRITER),
         links,
     };
     MapEntry { record, removal: None, death: None }

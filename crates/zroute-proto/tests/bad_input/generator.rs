@@ -222,7 +222,7 @@ impl<'a> Generator<'a> {
             is_established: self.draw(),
             is_ready: self.draw(),
             is_provisional: self.draw(),
-            has_history: self.draw(),
+            last_writer: self.draw::<bool>().then(|| self.draw_writer()),
             links,
         };
         let removal = self.draw_removal();

@@ -153,7 +153,6 @@ fn link_record_of_an_unfinished_start_in_an_earlier_boot_causes_no_fresh_empty_a
 }
 
 #[test]
-#[should_panic(expected = "the routes have changed")]
 fn link_record_of_an_unfinished_start_in_an_earlier_boot_changes_no_route() {
     assert!(!flood_record_of_unfinished_start(), "the routes have changed");
 }

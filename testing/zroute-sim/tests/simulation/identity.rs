@@ -171,9 +171,7 @@ fn fleet_forms_from_stored_members_when_all_start_at_once_with_the_seeds_down() 
     })
 }
 
-/// Known issue: until the clone exits, its later epoch and its boot ID look like those of a replacement.
 #[test]
-#[should_panic(expected = "the original was unrouted")]
 fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
     let scenario = || {
         let mut simulation = create_fleet_with_clone(0)?;

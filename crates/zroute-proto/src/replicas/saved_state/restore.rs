@@ -249,7 +249,7 @@ impl ReplicaStore {
             is_established: state.is_monotonic || !replica.get_seen().is_empty(),
             is_ready: !state.is_start_overdue,
             is_provisional: false,
-            has_history: !replica.get_seen().is_empty(),
+            last_writer: replica.history.find_last_writer(),
             links: Vec::new(),
         };
         let death = state.death.unwrap_or(Death { as_of: node_state.run_time, dead_for: Default::default() });
@@ -257,7 +257,7 @@ impl ReplicaStore {
         let liveness = if state.death.is_some() { Liveness::Dead } else { Liveness::Unverified };
         let mut member = OwnerState::new(id, index, region, liveness);
         (member.replica, member.is_monotonic) = (replica, state.is_monotonic);
-        (member.is_established, member.has_history) = (record.is_established, record.has_history);
+        (member.is_established, member.announced_writer) = (record.is_established, record.last_writer);
         (member.is_muted, member.is_unmute_pending, member.has_died) =
             (self.muted.contains(&id), state.is_unmute_pending, state.has_died);
         member.is_removed = liveness == Liveness::Dead && base.removal.as_ref().is_some_and(Removal::is_active);

@@ -1,0 +1,90 @@
+//! The boot of an owner's running process, whose rows alone are routed.
+//!
+//! The link record names it. But records are ordered by their sequences, so that of an ended process can replace the live
+//! one's until the owner supersedes it. A record also names the last writer that its process knew, which dates it.
+
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use super::ReplicaStore;
+use super::owner_state::{Confirmation, OwnerState};
+use crate::environment::Environment;
+use crate::timers::{NEVER, Time, Timer, millis};
+use crate::wire::LinkRecord;
+
+/// Time that a confirmed owner gets to supersede a record of another boot.
+const SUPERSESSION_TIMEOUT: Duration = millis(1000);
+
+/// A link record's boot that the replica does not follow yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PendingBoot {
+    boot_id: u64,
+    due_at: Time,
+    /// The peer that has passed the record on counts its process as dead.
+    is_reported_dead: bool,
+}
+
+impl OwnerState {
+    /// Returns whether another boot than `boot_id` has created a writer that the link record's process did not know.
+    pub(super) fn is_record_outdated(&self, boot_id: u64) -> bool {
+        let lineage = self.replica.history.get_lineage();
+        lineage.find_record(lineage.get_last_writer()).is_some_and(|last| {
+            last.boot_id != boot_id && self.announced_writer.is_none_or(|id| id != last.id && lineage.contains(id))
+        })
+    }
+
+    /// Returns whether the rows of the live boot may be those of an ended one, and only the owner's answer can tell.
+    pub(super) fn has_unverified_boot(&self) -> bool {
+        matches!(self.confirmation, Confirmation::Needed | Confirmation::Asking)
+            && (self.pending_boot.is_some() || self.is_record_outdated(self.replica.history.get_live_boot_id()))
+    }
+
+    /// Returns whether the process of `pending` evidently follows the one that has confirmed the replica.
+    fn is_successor(&self, pending: &PendingBoot) -> bool {
+        let lineage = self.replica.history.get_lineage();
+        let has_last_writer = lineage
+            .find_record(lineage.get_last_writer())
+            .is_some_and(|last| last.boot_id == pending.boot_id && lineage.is_after_all_others(last.id));
+        !pending.is_reported_dead
+            && (has_last_writer || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
+    }
+}
+
+impl ReplicaStore {
+    /// Records the boot and the last writer of an owner's new link record.
+    pub(super) fn observe_boot(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        record: &LinkRecord,
+        is_dead: bool,
+    ) {
+        let (member, boot_id) = (&mut self.members[index], record.boot_id);
+        let due_at = member.pending_boot.as_ref().map_or(env.now + SUPERSESSION_TIMEOUT, |pending| pending.due_at);
+        member.announced_writer = record.last_writer;
+        member.pending_boot = (boot_id != member.replica.history.get_live_boot_id())
+            .then(|| Box::new(PendingBoot { boot_id, due_at, is_reported_dead: is_dead }));
+        let due_at = self.follow_pending_boot(env, index);
+        env.timers.schedule(Timer::Liveness, due_at);
+    }
+
+    /// Makes the link record's boot the live one, unless the owner may still supersede that record. Returns when to try
+    /// again. The rows are then hidden until a process of that boot has confirmed the replica.
+    pub(crate) fn follow_pending_boot(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
+        let member = &mut self.members[index];
+        let Some(&pending) = member.pending_boot.as_deref() else { return NEVER };
+        if member.confirmation == Confirmation::Confirmed && env.now < pending.due_at && !member.is_successor(&pending)
+        {
+            return pending.due_at;
+        }
+        member.pending_boot = None;
+        member.replica.history.set_live_boot_id(pending.boot_id);
+        if member.is_alive() {
+            self.mark_unconfirmed(index, env.now);
+        }
+        self.update_visibility(env, index);
+        self.publish_history(env, index);
+        NEVER
+    }
+}
