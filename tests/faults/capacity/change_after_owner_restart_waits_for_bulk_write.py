@@ -8,7 +8,7 @@ Expected: from 2 s after that write on, the peer has no fresh route of `web` to 
 --control omits the restart.
 """
 
-# case: fixed exclusive K35
+# case: fixed timed K35
 
 import json
 import sys

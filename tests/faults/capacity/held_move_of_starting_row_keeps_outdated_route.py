@@ -8,7 +8,7 @@ Expected: from 2 s after the move on, the peer has no fresh route of `web`.
 --control omits the restart.
 """
 
-# case: fixed exclusive K192
+# case: fixed timed K192
 
 import time
 
