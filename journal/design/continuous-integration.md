@@ -4,3 +4,41 @@
 
 `.ci/run` took 40 to 60 minutes on 32 cores, and stopped at its first failure. Its groups ran in turn, and each installed and compiled
 again. `cargo run --release -- dev` took five to eight minutes, most of it in fat link-time optimization (LTO) on one core.
+
+## Where the time goes
+
+Measured one at a time, on 32 cores that other builds kept at a load of 20 to 70.
+
+| Part | Wall time | CPU time | Limit |
+| --- | --- | --- | --- |
+| Build of the tests; of `release`; of three earlier releases | | 1,610 s; 660 s; 1,000 s | CPU |
+| `cargo test --workspace` on 12 threads, with 600 seeds | 433 s | 1,790 s | Its test programs run in turn |
+| 483 fault cases on 32 workers | 314 s, of 8,600 s in sum | 1,540 s | Sleep |
+| Proxy lab, libraries, status page and three upgrades, in turn | 390 s | 520 s | Sleep |
+| Three audits | 167 s | | Their schedule |
+| Six `exclusive` cases | 311 s | | Three of them load 5 to 8 million rows on each agent |
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Everything at once | Not tried. Beside other builds one audit already left P3 inconclusive, and K40 took 2.7 s against its bound of 2 |
+| Lanes of groups, each on cores of its own | Chosen. A group cannot starve another, and the sleeping groups overlap |
+| `cargo nextest` | Not tried. It would overlap the test programs, but CI must run the README's command, and the other lanes take as long |
+| Ordering the fault cases by duration | Not needed: the longest takes 76 s. It would also bring back a list that every change edits |
+| One build for all tests | Rejected. The `release` build is the README's first command, and the fault scripts' thresholds were set without debug assertions |
+| 4,800 seeds in `cargo test` | Rejected: 16 minutes on two cores. It runs 600 on any machine, and `.ci/run` the other 4,200 |
+| `release` without LTO, and `dist` with it | Chosen. LTO saves an agent 3% of its CPU time ([steady-cost.md](../measurements/steady-cost.md)), which matters on a fleet and not in a demonstration |
+
+## Cases that had failed under load
+
+They ran twice on two cores beside 12 busy loops.
+
+| Case | Result | Cause |
+| --- | --- | --- |
+| K112 | Failed twice | Envoy needs 8 s of CPU time to replace 5,100 clusters, and applies no stop meanwhile. With under a quarter of a core that exceeds the script's 35 s |
+| K250 | `--start` failed once, with 3.2 s against 3 | The time includes nginx's start and 200 requests in turn. It takes 1 s with a core |
+| K196 | Held | Not reproduced. The script allows 0.3 s after a recovery |
+
+All three are now `timed`, with unchanged thresholds. That mark was given to the scripts with a threshold of a few seconds or less, and to those
+that keep several cores busy. Two light cases, K35 and K192, went from `exclusive` to `timed`.
