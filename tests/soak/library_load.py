@@ -1,4 +1,4 @@
-"""Runs library_checker.rs against agents under faults. Usage: library_load.py SECONDS SEED BULK_ROW_COUNT FAULT,FAULT... [NODE_COUNT]
+"""Runs zroute-table-checker against agents under faults. Usage: library_load.py SECONDS SEED BULK_ROW_COUNT FAULT,FAULT... [NODE_COUNT]
 
 Faults: none, kill, stop, pause, cut, delete (the table file), replace (kill and delete), reader (pause the checker),
 loop (6 more kills during the start), full (resize the file systems of the tables).
@@ -11,8 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from harness import API_PORT, Fleet, report_result
-from library_client import build_rust_program
+from harness import API_PORT, BIN_DIRECTORY, Fleet, report_result
 
 duration_s, seed, bulk_row_count = map(int, sys.argv[1:4])
 faults = sys.argv[4].split(",")
@@ -33,7 +32,7 @@ def resize_file_system(node, byte_count):
 
 
 with fleet:
-    checker = build_rust_program(Path(__file__).with_name("library_checker.rs"), fleet.directory)
+    checker = BIN_DIRECTORY / "zroute-table-checker"
     if "full" in faults:
         for node in fleet.nodes[:2]:
             resize_file_system(node, random.randrange(2 << 20, 5 << 20))

@@ -9,10 +9,8 @@ import subprocess
 import sys
 import threading
 import time
-from pathlib import Path
 
-from harness import REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from library_client import build_rust_program
+from harness import BIN_DIRECTORY, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
 
 SIZES = (1, 8, 60, 450)
 duration_s, faults = int(sys.argv[1]), sys.argv[3].split(",")
@@ -48,7 +46,7 @@ def run_writer(node):
 
 
 with Fleet(4, regions=("nrt", "syd")) as fleet:
-    checker = build_rust_program(Path(__file__).with_name("library_swap_checker.rs"), fleet.directory)
+    checker = BIN_DIRECTORY / "zroute-swap-checker"
     for node in fleet.nodes:
         for size in SIZES:
             swap_instances(node, size, 1)

@@ -18,10 +18,8 @@ import socket
 import subprocess
 import sys
 import time
-from pathlib import Path
 
-from harness import API_PORT, Fleet, make_upsert, report_result
-from library_client import build_rust_program
+from harness import API_PORT, BIN_DIRECTORY, Fleet, make_upsert, report_result
 
 APP_COUNT = 1000
 is_control = "--control" in sys.argv
@@ -33,7 +31,7 @@ def create_changes(state: str) -> list[dict]:
 
 with Fleet(1, extra_arguments=["--max-changes-per-second", "20000"]) as fleet:
     node = fleet.nodes[0]
-    program = build_rust_program(Path(__file__).with_name("library_stamp_client.rs"), fleet.directory)
+    program = BIN_DIRECTORY / "zroute-stamp-client"
     client = subprocess.Popen(
         [program, node.table_path, str(APP_COUNT)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1
     )

@@ -1,8 +1,7 @@
-"""Clients of the route table: libzroute through ctypes, and builds of the Rust and Go programs."""
+"""Clients of the route table: libzroute through ctypes, and builds of the C and Go programs."""
 
 import ctypes
 import os
-import shutil
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -179,23 +178,3 @@ def build_go_program(source_directory: Path, output_directory: Path) -> Path:
         ["go", "build", "-buildvcs=false", "-o", program, "."], cwd=source_directory, env=environment, check=True
     )
     return program
-
-
-def build_rust_program(source_path: Path, output_directory: Path) -> Path:
-    """Build source_path against zroute-table. The workspace's dependencies must be in cargo's cache (cargo fetch)."""
-    package_directory = output_directory / source_path.stem
-    package_directory.mkdir()
-    (package_directory / "Cargo.toml").write_text(
-        f'[package]\nname = "{source_path.stem}"\nedition = "2024"\n[workspace]\n'
-        f'[[bin]]\nname = "{source_path.stem}"\npath = "{source_path.resolve()}"\n'
-        f'[dependencies]\nzroute-table = {{ path = "{SOURCE_DIRECTORY}/crates/zroute-table" }}\n'
-    )
-    for path in [SOURCE_DIRECTORY / "Cargo.lock", *SOURCE_DIRECTORY.glob("rust-toolchain*")]:
-        shutil.copy(path, package_directory)
-    target_directory = Path(os.environ.get("CARGO_TARGET_DIR", package_directory / "target"))
-    subprocess.run(
-        ["cargo", "build", "--quiet", "--release", "--offline", "-j4", "--target-dir", target_directory],
-        cwd=package_directory,
-        check=True,
-    )
-    return Path(shutil.copy(target_directory / "release" / source_path.stem, package_directory))
