@@ -10,3 +10,4 @@
 | `empty_disk_recovers_from_a_seed_that_connects_after_the_join_of_another_fleet`, `disk_snapshot_from_before_the_other_members_founds_no_cluster` | Expected failures | Must pass; the first is renamed, and has two more regions | K272 and K14 |
 | `only_member_never_ready_after_reboot.py` | `join` also has an address that never ran an agent; no `bootstrap` | `join` has only the removed servers; `--first-server` keeps that address and sets `bootstrap` | The old setup has the same inputs as K14's snapshot, and is now stale on purpose. `disk_snapshot_of_sole_member_gives_fresh_empty_answers.py` checks that it accepts writes and warns |
 | `disk_of_other_cluster_deletes_rows_of_live_server.py --cut` | The setup waits for a fresh answer of the moved host | It waits until that host accepts writes or exits | The same. The verdict is unchanged |
+| `delay_is_applied_and_cross_region_bytes_are_counted` | 31 bytes of Noise overhead | 35 | The header has the echo |

@@ -222,10 +222,12 @@ impl Endpoint {
         // QUIC drops packets from another address. If datagrams still arrived, the link would look healthy to the
         // protocol while its channels were stalled.
         connection.get_sender().filter(|_| route.address == connection.route.address)?;
-        handler(TransportEvent::Datagram(
-            connection.id,
-            connection.noise.decrypt(header, packet, &mut self.plaintext)?,
-        ));
+        let (id, datagram) = (connection.id, connection.noise.decrypt(header, packet, &mut self.plaintext)?);
+        if connection.noise.is_reverted(header) {
+            self.fail(id, CloseReason::Reverted);
+            return None;
+        }
+        handler(TransportEvent::Datagram(id, datagram));
         Some(())
     }
 

@@ -57,11 +57,13 @@ pub enum CloseReason {
     WrongCluster = 9,
     /// The address leads back to this transport. The next attempt has another source port.
     SelfConnection = 10,
+    /// One side has lost part of the connection's state, as in a revert of a virtual machine.
+    Reverted = 11,
 }
 
 impl CloseReason {
     /// All reasons, indexed by their codes.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::PeerClosed,
         Self::WrongKey,
         Self::KeyRemoved,
@@ -73,6 +75,7 @@ impl CloseReason {
         Self::ProtocolError,
         Self::WrongCluster,
         Self::SelfConnection,
+        Self::Reverted,
     ];
 
     /// Returns a name for metric labels and log fields.
@@ -93,6 +96,7 @@ impl CloseReason {
             Self::ProtocolError => ("protocol_error", "the transport protocol was violated"),
             Self::WrongCluster => ("wrong_cluster", "the peer has a different cluster name"),
             Self::SelfConnection => ("self_connection", "the address leads back to this agent"),
+            Self::Reverted => ("reverted", "the memory of one side was reverted to an earlier state"),
         }
     }
 

@@ -3,9 +3,9 @@
 //! The handshake runs on a stream of the QUIC connection, and its pre-shared key is exported from that connection's TLS
 //! session (RFC 8446, section 7.5), which binds the two. Each handshake message carries its sender's session index.
 //!
-//! A packet is a 15-byte header, the encrypted datagram with optional padding, and a 16-byte tag. The header holds the
-//! packet type, the receiver's session index (4 bytes), the nonce (8) and the datagram's length (2), all little-endian,
-//! and is authenticated as associated data.
+//! A packet is a 19-byte header, the encrypted datagram with optional padding, and a 16-byte tag. The header holds the
+//! packet type, the receiver's session index (4 bytes), the nonce (8), the datagram's length (2) and the echo
+//! (4), all little-endian, and is authenticated as associated data.
 
 use bytes::{Buf, BufMut, Bytes};
 use quinn_proto::Side;
@@ -20,7 +20,7 @@ const PATTERN: &str = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-zroute-noise-1";
 /// The format version. Its two high bits are clear, which no QUIC packet's are.
 const PACKET_TYPE: u8 = 0x01;
-const HEADER_BYTES: usize = 15;
+const HEADER_BYTES: usize = 19;
 const TAG_BYTES: usize = 16;
 pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 128;
@@ -33,6 +33,8 @@ pub(crate) struct Header {
     pub(crate) session_index: u32,
     nonce: u64,
     datagram_bytes: usize,
+    /// The low bits of [`ReplayWindow::get_end`] at the sender.
+    echo: u32,
 }
 
 impl Header {
@@ -42,6 +44,7 @@ impl Header {
             session_index: packet.get_u32_le(),
             nonce: packet.get_u64_le(),
             datagram_bytes: packet.get_u16_le().into(),
+            echo: packet.get_u32_le(),
         })
     }
 }
@@ -110,12 +113,20 @@ impl Session {
         output.put_u32_le(self.remote_index);
         output.put_u64_le(self.next_nonce);
         output.put_u16_le(datagram_bytes as u16);
+        output.put_u32_le(self.replay_window.get_end() as u32);
         output.resize(start + padded.len() + OVERHEAD_BYTES, 0);
         let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
         ciphers
             .write_message_with_additional_data(self.next_nonce, header, padded, body)
             .expect("the body has room for the tag, and 2^64 packets are never sent");
         self.next_nonce += 1;
+    }
+
+    /// Returns whether the `header` of a decrypted packet echoes a nonce that this session has not used. Then its memory
+    /// has been reverted, as to a snapshot of a virtual machine: it reuses nonces, and its streams lack data that QUIC
+    /// has acknowledged.
+    pub(crate) fn is_reverted(&self, header: &Header) -> bool {
+        header.echo.wrapping_sub(self.next_nonce as u32).cast_signed() > 0
     }
 
     /// Returns the datagram in `packet`, unless it is forged, corrupt or replayed.
@@ -146,6 +157,11 @@ struct ReplayWindow {
 }
 
 impl ReplayWindow {
+    /// Returns the nonce after the highest accepted one.
+    fn get_end(&self) -> u64 {
+        self.highest_nonce.wrapping_add((self.accepted != 0).into())
+    }
+
     /// Returns false if `nonce` was inserted before or is older than the window.
     fn insert(&mut self, nonce: u64) -> bool {
         let shift_left = |bits: u128, count: u64| bits.unbounded_shl(count.min(u128::BITS.into()) as u32);
@@ -199,6 +215,29 @@ mod tests {
         }
         assert_eq!(decrypt(&packet).unwrap(), b"hello");
         assert_eq!(decrypt(&packet), None);
+    }
+
+    /// Sends a packet, and returns whether `receiver` finds itself reverted.
+    fn exchange_packet(sender: &mut Session, receiver: &mut Session) -> bool {
+        let mut packet = Vec::new();
+        sender.encrypt(b"hello", 5, &mut packet);
+        let header = Header::parse(&packet).unwrap();
+        receiver.decrypt(&header, &packet, &mut [0; MAX_PACKET_BYTES]).unwrap();
+        receiver.is_reverted(&header)
+    }
+
+    #[test]
+    fn echo_reveals_a_revert_by_one_packet_and_nothing_else() {
+        for first_nonce in [0, i32::MAX as u64, u64::from(u32::MAX) - 1] {
+            let [mut client, mut server] = run_handshake([1; 32], [1; 32]).unwrap();
+            assert!(!exchange_packet(&mut server, &mut client));
+            client.next_nonce = first_nonce;
+            for _ in 0..3 {
+                assert!(!exchange_packet(&mut client, &mut server) && !exchange_packet(&mut server, &mut client));
+            }
+            client.next_nonce -= 1;
+            assert!(exchange_packet(&mut server, &mut client), "after the nonce {first_nonce}");
+        }
     }
 
     proptest! {

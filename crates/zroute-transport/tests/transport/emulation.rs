@@ -9,7 +9,7 @@ use zroute_transport::{BindError, Transport, TransportConfig};
 use crate::fixture::Fixture;
 
 /// A 1,000-byte datagram with its Noise, UDP and IPv4 overhead.
-const IP_PACKET_BYTES: u64 = 1000 + 31 + 28;
+const IP_PACKET_BYTES: u64 = 1000 + 35 + 28;
 
 fn send_datagrams(fixture: &mut Fixture, node: usize, connection: ConnectionId, count: usize) {
     for _ in 0..count {
