@@ -133,7 +133,7 @@ So it is a limit in guarantees.md, and a test holds it to 4 s.
 
 ## Tests of the uniform topology
 
-The first run of the simulator's random seeds with `topology=uniform` failed in 2 of 600, and in about 20 of the next 3,000. Those that were replayed all had 10 Mbit/s for each region.
+The first run of the simulator's random seeds with `topology=uniform` failed in 2 of 600, and in 23 of the next 3,000. Those that were replayed all had 10 Mbit/s for each region.
 With 28 nodes, each link record was sent about 490 times. The queues changed the RTTs in the records, which caused more records, and the start took 11 to 15 s.
 
 | Change | Replayed seeds that still failed |
