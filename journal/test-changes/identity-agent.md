@@ -2,7 +2,7 @@
 
 | Test | Old | New | Reason |
 | --- | --- | --- | --- |
-| `verdicts_after_an_old_disk_undo_no_lost_write` | The row that one history stops and the other later writes as running is routed after the heal | It is a `conflict` on all three agents and in the owner's gauge. One more write routes it, and the old assertions follow | No clock orders concurrent writes |
+| `verdicts_after_an_old_disk_undo_no_lost_write` | The row that one history stops and the other later writes as running is routed after the heal. The deleted row is absent | Both are unrouted conflicts on all three agents and in the owner's gauge. One more write of each follows, and then the old assertions | No clock orders concurrent writes. The second is **weaker than the design**, as in [the simulator's test](sim.md) |
 | `lost_rows_of_a_dead_owner_are_archived_and_restored_within_the_memory_bound`, now `..._merged_and_recovered_...` | The holder has 1 row while the owner is dead, also after its restart | It has all 150,001, and so has the other replica, which is now within the memory bound too | Any replica merges both histories, so there is no archive |
 | `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | The owner opens an epoch | It creates a writer | There are no epochs |
 | The faulty peers of those tests and of the audit | They send invalid transactions without a write before | They first mute an absent name | A node has a writer only after its first write |

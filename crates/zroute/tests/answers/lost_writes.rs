@@ -68,11 +68,13 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
         anyhow::Ok(())
     };
     tokio::select! { result = wait_for_routes => result?, () = watch_holder => {} }
-    for agent in fleet.get_agents() {
-        let explanation = agent.client.explain_instance("repeated").await?;
+    // The verdict on the row "deleted" is concurrent with its lost delete.
+    for (agent, id) in fleet.get_agents().iter().flat_map(|agent| [(agent, "deleted"), (agent, "repeated")]) {
+        let explanation = agent.client.explain_instance(id).await?;
         assert_eq!(Vec::from_iter(explanation.instances.iter().map(|instance| instance.verdict)), [Verdict::Conflict]);
     }
-    assert_eq!(count_conflicts(owner).await?, 1.0);
+    assert_eq!(count_conflicts(owner).await?, 2.0);
+    owner.client.delete_instance("deleted").await?;
     owner.client.put_instance(&create_row("repeated")).await?;
     for proxy in &proxies {
         proxy.wait_for_answer("web", Answer::fresh(&["edited", "kept", "repeated"])).await?;
