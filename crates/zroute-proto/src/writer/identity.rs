@@ -18,12 +18,14 @@ use crate::identity::control::ControlChange;
 use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::lineage::WriterRecord;
 use crate::identity::removal::Removal;
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_WRITERS};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_WRITERS, VERSION_LIMIT};
 use crate::timers::{Time, Timer};
 use crate::wire::{Notice, Phase};
 
 /// From this many writers on, each new one is logged as a warning.
 const WARNING_WRITER_COUNT: usize = 1024;
+/// The highest start that a table's first writer takes from the clock. It is in the year 2112.
+const MAX_CLOCK_VERSION: u64 = VERSION_LIMIT / 2;
 /// Writers whose assigned dots the table remembers.
 const MAX_ASSIGNED_RANGES: usize = 4;
 /// Ranges in an announcement of dots. A fetch of those brings all others too.
@@ -125,7 +127,12 @@ impl LocalWriter {
         let salt = hash_pair(seen.compute_hash(), cx.env.now.as_nanos() as u64);
         let ids = std::iter::repeat_with(|| WriterId(hash_pair(cx.env.rng.random(), salt) % WRITER_ID_LIMIT));
         let id = ids.into_iter().find(|id| !lineage.contains(*id)).expect("the sequence is endless");
-        let (record, has_gap) = (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
+        let (mut record, has_gap) =
+            (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
+        if cx.replicas.get_table_writers().assigned.is_empty() {
+            // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
+            record.start = record.start.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION));
+        }
         (self.identity.writer, self.identity.start) = (id, record.start);
         (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
         cx.replicas.get_table_writers_mut().min_repeat_version.get_or_insert(record.start);
