@@ -7,6 +7,7 @@
 | `invalid_transaction_stops_whole_at_the_first_agent_and_its_owner_recovers` | The owner opens an epoch | It creates a writer | There are no epochs |
 | The faulty peers of those tests and of the audit | They send invalid transactions without a write before | They first mute an absent name | A node has a writer only after its first write |
 | `released_data_directory_opens_whole_and_replicates` | The rewritten log has format 3 | Format 4 | |
+| `write_is_flooded_and_acknowledged_after_its_log_write` | The first version is the Unix time | It is one more | The writer's record takes a version |
 | The table's model test, `reopen_tests.rs`, `full.rs` and `app_rows.rs` | They change an owner's minimum routable version, which a reopen rolls back | They change the standings of rows, which it does not. Rows are also written with other standings | Standings replace that version |
 | The table's `kill_after_any_store_of_a_migration_loses_nothing` | The table of 0.2.0; only `n1` has a minimum routable version | Also that of 0.3.0; only `rebooted-1` is of another boot | The same |
 | `released_table_is_resumed_whole_also_after_an_interrupted_migration`, now in `tests/migration.rs` | A kill between two owners, on the table of 0.2.0. It compares the private delete bound and liveness | A kill before each store, on both tables, through the public interface. It compares standings, writer ids, drains and the digest, and not those two fields | The conversion has more steps |

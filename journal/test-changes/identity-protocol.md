@@ -9,7 +9,6 @@ Most tests changed only in how they build a header, a set of versions or a snaps
 | `restart_behind_a_gap_remembers_every_delete` | A journal below 100 bytes | Below 740 | It keeps 64 tombstones |
 | `table_whose_restore_panics_is_not_resumed_again` | A callback panics | The log's reader panics | The callback is gone |
 | `gap_asks_for_a_fetch` | The target is all versions | It is the missing ones | |
-| `write_is_flooded_and_acknowledged_after_its_log_write` | The version is the Unix time | It is 2 | No clock |
 | `recovery_after_the_start_lasts_until_its_rows_are_merged` | The merge waits one interval | It waits one step | The start opens no epoch from which to keep a distance |
 | `checkpoint_has_the_rows_that_verdicts_replace_while_it_waits_for_the_disk` | A drain causes the checkpoint | The test requests it | A drain is a transaction |
 | `load_that_no_peer_continues_is_rolled_back` | A later epoch ends the load | Refusals of all neighbors do | |

@@ -222,7 +222,7 @@ pub struct Startup {
     pub replay: Option<Replay>,
     /// The last [`crate::Event::SaveContacts`], if any.
     pub contacts: Option<Contacts>,
-    /// Wall-clock time. It orders link records and serves diagnostics. No row depends on it.
+    /// Wall-clock time. It orders link records, is a floor for versions and serves diagnostics. It orders no writes.
     pub unix_time_us: u64,
     /// The host's monotonic clock, which also runs between two processes.
     pub host_time: Duration,

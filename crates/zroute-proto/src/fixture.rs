@@ -28,7 +28,7 @@ use crate::topology::Topology;
 use crate::wire::{Hello, LinkRecord, MapEntry, Message, Notice, OwnerHead, Padding};
 
 pub(crate) const START: Time = millis(100_000);
-const UNIX_TIME_US: u64 = 1 << 40;
+pub(crate) const UNIX_TIME_US: u64 = 1 << 40;
 pub(crate) const BOOT_ID: u64 = 1;
 /// The writer of the member `peer`, and the version of its first change.
 pub(crate) const WRITER: WriterId = WriterId(7);

@@ -6,7 +6,7 @@ use crate::data::label::NodeId;
 use crate::data::page::Page;
 use crate::data::snapshot::Snapshot;
 use crate::event::{DiskError, Event, Write, WriteError, WriteId};
-use crate::fixture::{Fixture, WRITER, create_changes, create_coverage, create_writer_record};
+use crate::fixture::{Fixture, UNIX_TIME_US, WRITER, create_changes, create_coverage, create_writer_record};
 use crate::identity::dots::DotSet;
 use crate::identity::history::HistoryDelta;
 use crate::log::replay;
@@ -38,7 +38,7 @@ fn run_write(state: LifecycleState, log_result: Result<(), DiskError>) -> (Resul
 
 #[test]
 fn write_is_flooded_and_acknowledged_after_its_log_write() {
-    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(2), true));
+    assert_eq!(run_write(LifecycleState::Fresh, Ok(())), (Ok(UNIX_TIME_US + 1), true));
 }
 
 #[test]
