@@ -29,6 +29,8 @@ pub struct Config {
     pub has_bound_address: bool,
     /// Identifies, within the host's boot, an exclusive lock that this process holds until it ends.
     pub lock_id: Option<u64>,
+    /// A hash of the cluster's name. A table that was written under another is not resumed.
+    pub cluster_id: u32,
     /// Found a cluster if the disk is empty and no seed answers.
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
@@ -65,6 +67,7 @@ impl Config {
             advertise_address,
             has_bound_address: true,
             lock_id: None,
+            cluster_id: 0,
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,

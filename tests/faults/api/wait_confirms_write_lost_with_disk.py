@@ -7,7 +7,7 @@ Expected: the wait for the stop's version fails.
 Got: "Complete", while every server has a fresh route to the instance.
 """
 
-# case: open-strict K653
+# case: fixed K653
 
 from disks import replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

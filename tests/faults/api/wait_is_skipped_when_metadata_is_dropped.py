@@ -7,7 +7,7 @@ Expected: the output names the paused peer.
 Got: exit status 1 at once, with only the message about the metadata.
 """
 
-# case: open-strict K651
+# case: fixed K651
 
 import json
 

@@ -7,7 +7,7 @@ Expected: the owner has exactly the new rows, or the command changes nothing.
 Got: exit status 4 twice. All old instances stay routed, beside about 90,000 of the new ones.
 """
 
-# case: open-strict K652
+# case: fixed K652
 
 import json
 

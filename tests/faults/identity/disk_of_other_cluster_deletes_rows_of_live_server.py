@@ -7,12 +7,14 @@ with this cluster's key and seeds, its old data directory, and the name of a liv
 Expected: the agent exits, and the live server keeps `web-1` routed.
 --cut starts it during a cut, so that it becomes ready alone and exits at the heal.
 --named gives the other cluster a name of its own.
+--table keeps only its table, without a reboot.
 --control deletes that data directory first.
 """
 
 # case: fixed K302
 # case: open-strict K304 -- --cut
 # case: fixed K304 -- --cut --named
+# case: fixed K304 -- --cut --named --table
 
 import shutil
 import subprocess
@@ -22,6 +24,7 @@ import time
 from harness import IS_CONTROL, ZROUTE, Fleet, make_upsert, report_result, wait_until
 from inspection import get_states, run_checked
 from lifecycle import move_to_new_host, wait_for_writes
+from polling import is_true_within
 
 with Fleet(4) as fleet:
     owner, *peers = fleet.nodes
@@ -40,14 +43,18 @@ with Fleet(4) as fleet:
         run_checked(namesake, "drain")
     else:
         assert namesake.send_request("PUT", "/v1/instances", {"instances": []})[0] == 200
-    namesake.simulate_reboot()
+    namesake.kill() if "--table" in sys.argv else namesake.simulate_reboot()
     namesake.key_file, namesake.extra_arguments = fleet.key_file, []
-    if IS_CONTROL:
+    if IS_CONTROL or "--table" in sys.argv:
         shutil.rmtree(namesake.data_directory)
     if "--cut" in sys.argv:
         fleet.cut_network([namesake])
     namesake.start(peers)
-    if "--cut" in sys.argv:
+    if "--table" in sys.argv:
+        # Without the table it is a new server, which waits for a seed.
+        is_true_within(namesake.is_ready, 15)
+        fleet.heal_network()
+    elif "--cut" in sys.argv:
         wait_until(
             lambda: not namesake.is_running() or namesake.get_json("/v1/status")["ready"],
             30,

@@ -6,7 +6,7 @@ Expected: `check_passes` is not true.
 Got: it stays true on every server, and the promoted row is unhealthy.
 """
 
-# case: open-strict K654
+# case: fixed K654
 
 import socket
 

@@ -6,7 +6,7 @@ Expected: it joins once the setting is corrected.
 Got: it exits, since its empty data directory "belongs to cluster "default"".
 """
 
-# case: open-strict K655
+# case: fixed K655
 
 from harness import IS_CONTROL, Fleet, report_result, wait_until
 from polling import is_true_within

@@ -6,7 +6,7 @@ Expected: `put --wait` exits with 1, as `verify` does.
 Got: "Complete: lookups show the write on 3 of 3 servers".
 """
 
-# case: open-strict K650
+# case: fixed K650
 
 import os
 import signal

@@ -23,7 +23,7 @@ pub(crate) enum MarkVisibility {
 
 /// The owner has not committed a version that a client asks about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node has committed no version above {highest_version}")]
+#[error("this node has committed no version above {highest_version}, and may have lost lower ones with its disk")]
 pub struct UnknownVersion {
     /// The owner's highest version.
     pub highest_version: u64,

@@ -96,7 +96,7 @@ impl Rounds {
     ) -> Result<(), UnknownVersion> {
         let highest_version = cx.replicas.get_highest_own_version(cx.env);
         let version = version.unwrap_or(highest_version);
-        if version > highest_version {
+        if !cx.replicas.has_own_version(cx.env, version) {
             return Err(UnknownVersion { highest_version });
         }
         if self.rounds.get(&self.last_id).is_none_or(|round| round.mark.is_some()) {

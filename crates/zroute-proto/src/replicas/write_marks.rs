@@ -12,6 +12,12 @@ impl ReplicaStore {
         self[env.own_index].replica.get_seen().get_version_end().saturating_sub(1)
     }
 
+    /// Returns whether `version` is 0 or a change of this node, and not one that it has lost with its disk.
+    pub(crate) fn has_own_version(&self, env: &Environment, version: u64) -> bool {
+        version == 0
+            || self[env.own_index].replica.get_seen().iter_ranges().any(|range| range.get_versions().contains(&version))
+    }
+
     /// Returns the mark of this node's changes up to `version`, which it has committed.
     pub(crate) fn create_write_mark(&self, env: &Environment, version: u64) -> WriteMark {
         WriteMark { dots: self[env.own_index].replica.get_seen().select_versions_below(version + 1) }

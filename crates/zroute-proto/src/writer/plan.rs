@@ -16,7 +16,7 @@ use crate::data::transaction::TransactionHeader;
 use crate::encoding::{HashMap, HashSet, count_encoded_bytes};
 use crate::event::{Event, Write, WriteError};
 use crate::identity::control::ControlChange;
-use crate::identity::dots::{DotRange, WriterId};
+use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::settings::SettingKey;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::rate_limiter::Rate;
@@ -209,10 +209,11 @@ impl LocalWriter {
     }
 
     fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
-        let (applied, DotRange { writer, end, .. }) =
-            (cx.replicas[cx.env.own_index].replica.get_seen(), self.get_committed_dots());
-        let published_end =
-            end.max(applied.get_writer_end(writer)).max(self.log.unsynced_versions.get_writer_end(writer));
+        let (applied, committed) = (cx.replicas[cx.env.own_index].replica.get_seen(), self.get_committed_dots().into());
+        let published_end = [applied, &committed, &self.log.unsynced_versions]
+            .map(DotSet::get_version_end)
+            .into_iter()
+            .fold(0, u64::max);
         let log_write_count = self.log.get_checkpoint_write_count();
         Waiter {
             id,

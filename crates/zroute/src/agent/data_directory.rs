@@ -74,7 +74,12 @@ impl DataDirectory {
             match directory.load_state::<Identity>(IDENTITY_FILE) {
                 Ok(Some(Identity { node, cluster: Some(stored) })) => {
                     check_owner(node)?;
-                    ensure!(stored == cluster, "it belongs to cluster {stored:?}, and this node is in {cluster:?}");
+                    if stored != cluster {
+                        // Only a node that has joined or founded a cluster has a log.
+                        let has_log = directory.get_file_path(LOG_FILE).try_exists()?;
+                        ensure!(!has_log, "it belongs to cluster {stored:?}, and this node is in {cluster:?}");
+                        directory.save_state(IDENTITY_FILE, &own_identity)?;
+                    }
                 }
                 Ok(Some(Identity { node, cluster: None })) => {
                     check_owner(node)?;

@@ -277,6 +277,7 @@ fn create_config(settings: &Settings, transport: &Transport, directory: &DataDir
     let mut config = Config::new(&settings.node, &settings.region, advertised_address);
     config.has_bound_address = is_bound_to(transport.get_local_address(), advertised_address);
     config.lock_id = directory.compute_lock_id();
+    config.cluster_id = xxhash_rust::xxh3::xxh3_64(settings.cluster.as_bytes()) as u32;
     config.bootstrap = settings.bootstrap;
     config.seeds = settings.join.iter().filter_map(|seed| seed.parse().ok()).collect();
     config.has_seed_names = config.seeds.len() < settings.join.len();

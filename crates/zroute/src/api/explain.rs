@@ -118,7 +118,8 @@ fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {
 /// Returns `None` if the owner runs no check of `row`.
 fn get_check_result(row: &Row<'_>) -> Option<Result<(), CheckFailure>> {
     let Health { check, failure, .. } = Health::decode(row.health);
-    (check.is_some() && row.state <= zroute_table::State::Running).then(|| failure.map_or(Ok(()), Err))
+    let is_checked = row.standing == zroute_table::Standing::Current && row.state <= zroute_table::State::Running;
+    (check.is_some() && is_checked).then(|| failure.map_or(Ok(()), Err))
 }
 
 fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {

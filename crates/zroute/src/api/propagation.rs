@@ -20,6 +20,9 @@ use crate::agent::ProtocolStopped;
 /// Waits that the protocol holds, including those whose client has disconnected.
 pub(super) const MAX_PENDING_WAITS: usize = 4096;
 
+/// Stands for a member that the data directory of an earlier release has counted, and that has not returned.
+const UNNAMED_MEMBER: &str = "(unnamed)";
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PropagationParameters {
@@ -60,9 +63,12 @@ pub(super) async fn wait_for_propagation(
         ))
     })?;
     let report = receiver.await.map_err(|_| ProtocolStopped)?;
+    let unnamed_count = api.agent.protocol.run_query(|driver| driver.count_unnamed_members()).await?;
     encode_large(move || {
+        let mut report = Arc::unwrap_or_clone(report);
+        report.unreachable.extend((0..unnamed_count).map(|_| UNNAMED_MEMBER.to_owned()));
         let complete = report.is_complete();
-        let PropagationReport { applied_count, pending, unreachable, muted } = Arc::unwrap_or_clone(report);
+        let PropagationReport { applied_count, pending, unreachable, muted } = report;
         Propagation { complete, applied_count: applied_count as u64, pending, unreachable, muted }
     })
     .await

@@ -1,6 +1,6 @@
 //! `zroute apply`: one transaction, or a series of them for a file that exceeds the API's limit on a body.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -97,6 +97,7 @@ pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> 
         };
         return Ok(Commit { version, summary });
     }
+    let mut deletes = EncodedEntries::default();
     if mode == Mode::Replace {
         entries = EncodedEntries::default();
         let mut unlisted_ids = list_own_ids(session, &node).await?;
@@ -106,10 +107,9 @@ pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> 
                 entries.push_entry(&change);
             }
         })?;
-        // The deletes come last, so that an app whose instances are replaced always has a route.
-        unlisted_ids.into_iter().for_each(|id| entries.push_entry(&Change::Delete { id }));
+        unlisted_ids.into_iter().for_each(|id| deletes.push_entry(&Change::Delete { id }));
     }
-    let (version, batch_count) = commit_batches(session, &entries).await?;
+    let (version, batch_count) = commit_batches(session, &entries, &deletes).await?;
     Ok(Commit { version, summary: format!("{summary}, in {batch_count} transactions") })
 }
 
@@ -128,9 +128,18 @@ async fn list_own_ids(session: &Session, node: &str) -> Result<HashSet<String>, 
 }
 
 /// Returns the version of the last transaction, and the number of transactions.
-async fn commit_batches(session: &Session, entries: &EncodedEntries) -> Result<(u64, usize), Error> {
-    let (mut version, mut dropped_count, batch_count) = (0, 0, entries.iter_batches().count());
-    for (stored_count, batch) in entries.iter_batches().enumerate() {
+///
+/// The `deletes` come last, so that an app whose instances are replaced always has a route, unless a quota needs them earlier.
+async fn commit_batches(
+    session: &Session,
+    entries: &EncodedEntries,
+    deletes: &EncodedEntries,
+) -> Result<(u64, usize), Error> {
+    let mut batches = VecDeque::from_iter(entries.iter_batches().chain(deletes.iter_batches()));
+    let (mut version, mut dropped_count, batch_count) = (0, 0, batches.len());
+    let mut postponed_count = deletes.iter_batches().count();
+    while let Some(batch) = batches.front() {
+        let stored_count = batch_count - batches.len();
         version = match session.client.commit_json(create_body("changes", batch)).await {
             Ok(version) => version,
             // The stops of later batches must take effect too.
@@ -138,8 +147,13 @@ async fn commit_batches(session: &Session, entries: &EncodedEntries) -> Result<(
                 dropped_count += row_count;
                 version
             }
+            Err(error) if error.get_status() == Some(507) && (1..batches.len()).contains(&postponed_count) => {
+                batches.rotate_right(std::mem::take(&mut postponed_count));
+                continue;
+            }
             Err(cause) => return Err(Error::PartlyApplied { stored_count, batch_count, cause }),
         };
+        batches.pop_front();
     }
     match dropped_count {
         0 => Ok((version, batch_count)),

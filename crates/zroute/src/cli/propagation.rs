@@ -91,7 +91,12 @@ pub(super) async fn run_write<A: Args>(
     WriteArguments { arguments, wait, limits }: WriteArguments<A>,
     write: impl AsyncFnOnce(&Session, A) -> Result<Commit, Error>,
 ) -> Result<Outcome, Error> {
-    let Commit { version, summary } = write(session, arguments).await?;
+    let (Commit { version, summary }, warning) = match write(session, arguments).await {
+        Err(error @ Error::Client(zroute_client::Error::MetadataDropped { version, .. })) if wait => {
+            (Commit { version, summary: "Stored the write".into() }, Some(error))
+        }
+        result => (result?, None),
+    };
     let (propagation, outcome) = match wait {
         true => {
             let result = limits.wait_for_version(session, Some(version)).await;
@@ -105,7 +110,7 @@ pub(super) async fn run_write<A: Args>(
         output.print_line(format_args!("{summary} (version {version})."))?;
         propagation.iter().try_for_each(|propagation| print_propagation(output, propagation))
     })?;
-    Ok(outcome)
+    warning.map_or(Ok(outcome), Err)
 }
 
 pub(super) async fn wait_for_write(session: &mut Session, arguments: WaitArguments) -> Result<Outcome, Error> {

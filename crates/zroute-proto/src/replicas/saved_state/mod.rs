@@ -34,7 +34,7 @@ pub(crate) const FORMAT_VERSION: u8 = 3;
 /// The sizes to which a [`SavedOwner`] and a [`NodeState`] are padded, so that a later one fits in their space on a full
 /// file system.
 pub(crate) const PADDED_OWNER_BYTES: usize = 64;
-pub(crate) const PADDED_NODE_BYTES: usize = 160;
+pub(crate) const PADDED_NODE_BYTES: usize = 168;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -62,6 +62,8 @@ pub(crate) struct NodeState {
     /// No member could hold rows of this node that the process lacked.
     pub has_all_own_rows: bool,
     pub writers: TableWriters,
+    /// See [`Config::cluster_id`](crate::Config::cluster_id). Earlier releases had none.
+    pub cluster_id: Option<u32>,
 }
 
 /// One member, without its replica.
@@ -199,6 +201,7 @@ impl ReplicaStore {
                 run_time: saved.to_host_time(env.now),
                 has_all_own_rows,
                 writers: saved.writers.clone(),
+                cluster_id: Some(env.config.cluster_id),
             };
             // Only a table's first state can fail to fit.
             let _ = table.set_table_state(&encode_padded_state(&state, PADDED_NODE_BYTES));

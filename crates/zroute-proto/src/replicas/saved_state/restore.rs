@@ -27,7 +27,7 @@ fn load_node_state(table: &Writer) -> Option<NodeState> {
     decode_state(table.get_table_state()).filter(|state: &NodeState| state.format_version == FORMAT_VERSION)
 }
 
-/// Returns whether a reopened `table` was written by this node since the host's last boot, so that it can be passed as
+/// Returns whether a reopened `table` was written by this node in this cluster since the host's last boot, so that it can be passed as
 /// [`Startup::table`](crate::Startup::table).
 pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
     let is_this_node = table
@@ -36,7 +36,8 @@ pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
         .is_some_and(|owner| owner.index == OwnerIndex(0) && owner.node.eq_ignore_ascii_case(&config.node));
     is_this_node
         && table.iter_owners().all(|owner| is_label(owner.node) && is_label(owner.region_name))
-        && load_node_state(table).is_some_and(|state| state.boot_id == boot_id)
+        && load_node_state(table)
+            .is_some_and(|state| state.boot_id == boot_id && state.cluster_id.is_none_or(|id| id == config.cluster_id))
 }
 
 /// Makes a table that has survived a reboot on a disk stale, and hides its rows. It may predate stops that it has shown.
