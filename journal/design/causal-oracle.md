@@ -35,6 +35,7 @@ A restore costs as much as the run up to its snapshot.
 | `verdicts_reach_every_node_whatever_the_disk_does` | Peers kept fetching the version of an abandoned log write, and a start waited 8 s for it | A holder reports no gap that a later writer has skipped |
 | `recovery_that_loses_six_queries_ends_in_twenty_seconds` | Only anti-entropy repeated a lost recovery query | The owner repeats it |
 | 51 | A reverted process ignored the higher link records of its abandoned run, so two copies of one memory both kept the name | It takes a new incarnation |
+| 773 | A hub waited 1.5 s for the fetch that it had sent to the other hub, which was paused | A fetch skips a neighbor in the region after one missed hello, and uses the own link. A scripted repair fell from 1.5 to 1.9 s to 0.4 to 0.9 s; skipping alone gave 1.1 to 2.1 s |
 | 5899, with `revert,running-copy` | Both histories ended at the same version. The owner merged a peer's state, which dropped its new rows, and noticed no collision | A merge that drops own rows without a new dot is one |
 
 The seeds are those of the commit that added the oracle.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
-use self::source::MAX_COORDINATED_ATTEMPT;
+use self::source::{MAX_COORDINATED_ATTEMPT, get_silence_time};
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
 use crate::durations::{FLOOD_GRACE, MERGE_GRACE};
@@ -284,9 +284,14 @@ impl Synchronizer {
                 deadline = cx.env.now;
                 return true;
             }
+            let source = fetch.in_flight.filter(|_| !fetch.is_merging);
+            if source.is_some_and(|connection| get_silence_time(cx, connection) <= cx.env.now) {
+                (fetch.in_flight, fetch.due_at) = (None, cx.env.now);
+            }
             let is_active =
                 fetch.due_at > cx.env.now || self.advance_fetch(cx, index, fetch, last_bulk_time, &mut requests);
             if let Some(connection) = fetch.in_flight.filter(|_| is_active && !fetch.is_merging) {
+                deadline = deadline.min(get_silence_time(cx, connection));
                 let stalled_at = self.detect_stall(cx, index, connection, fetch.sent_at);
                 if stalled_at > cx.env.now {
                     deadline = deadline.min(stalled_at);
@@ -369,7 +374,9 @@ impl Synchronizer {
         let member = &cx.replicas[index];
         let request = FetchRequest { owner: member.id, seen: member.replica.get_seen().clone(), missing, page };
         fetch.awaited_link = None;
-        let page_source = fetch.page_source.take().filter(|connection| cx.links.is_link_working(*connection));
+        let page_source = fetch.page_source.take().filter(|connection| {
+            cx.links.is_link_working(*connection) && cx.env.now < get_silence_time(cx, *connection)
+        });
         match page_source.or_else(|| self.choose_source(cx, index, fetch)) {
             Some(usual_link) => {
                 let bypass = self.find_bypass(cx, index, usual_link).filter(|_| !fetch.is_rotating());

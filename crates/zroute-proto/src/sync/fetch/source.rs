@@ -9,9 +9,10 @@ use rand::seq::IndexedRandom;
 use zroute_table::OwnerIndex;
 
 use super::Fetch;
+use crate::durations::PROBE_TIMEOUT;
 use crate::network::ConnectionId;
 use crate::sync::{Context, Synchronizer};
-use crate::timers::millis;
+use crate::timers::{NEVER, Time, millis};
 
 /// `InProgress` replies before a node that is no hub uses a cross-region link of its own, for which its hub may be waiting.
 const MAX_PARENT_WAITS: u8 = 2;
@@ -21,6 +22,18 @@ const HUB_LINK_WAIT: Duration = millis(1000);
 pub(super) const MAX_COORDINATED_ATTEMPT: u8 = FIRST_ROTATING_ATTEMPT - 1;
 /// From this attempt on, every second request goes to a neighbor that has not been asked.
 const FIRST_ROTATING_ATTEMPT: u8 = 4;
+
+/// Returns when the neighbor on `connection` has missed a hello, if it is in this region.
+///
+/// A fetch then asks another one. Across regions that would often send a second copy of rows that are on their way.
+pub(super) fn get_silence_time(cx: &Context<'_>, connection: ConnectionId) -> Time {
+    let link = cx.links.get(connection).filter(|link| link.is_in_region());
+    link.map_or(NEVER, |link| link.get_heard_time() + PROBE_TIMEOUT)
+}
+
+fn is_heard(cx: &Context<'_>, connection: ConnectionId) -> bool {
+    cx.env.now < get_silence_time(cx, connection)
+}
 
 impl Fetch {
     /// Returns whether the next request is for a neighbor that has not been asked.
@@ -33,6 +46,7 @@ impl Fetch {
     /// A neighbor can keep listing versions that it does not serve, so no hint makes a pass ask it again.
     fn choose_unasked_link(&mut self, cx: &mut Context<'_>) -> Option<ConnectionId> {
         let mut candidates = cx.links.list_working_links(|link| link.peer.is_some());
+        candidates.retain(|connection| is_heard(cx, *connection));
         self.asked_links.retain(|connection| candidates.contains(connection));
         if self.asked_links.len() == candidates.len() {
             // The next pass does not begin with the neighbor that has just refused.
@@ -61,7 +75,11 @@ impl Synchronizer {
         let find_hub = || cx.topology.get_graph().ranked_members.get(usize::from(cx.replicas[index].region.0))?.first();
         let holder =
             if cx.topology.get_graph().is_reachable(index) { index } else { cx.topology.get_index(*find_hub()?)? };
-        cx.links.find_working_link(cx.topology.get_graph().find_next_hop(holder)?)
+        let next_hop = cx.links.find_working_link(cx.topology.get_graph().find_next_hop(holder)?)?;
+        if is_heard(cx, next_hop) {
+            return Some(next_hop);
+        }
+        cx.topology.find_segment_link(cx.links, cx.topology.get_segment(cx.replicas[holder].id)?)
     }
 
     /// Returns the link for the further pages of an owner, if the last page has come from another region on `source`.
@@ -87,7 +105,9 @@ impl Synchronizer {
     /// Returns the link to the parent, or else to the lowest rank in the region, which for a hub is the other hub.
     fn find_local_source(&self, cx: &Context<'_>) -> Option<ConnectionId> {
         let mut neighbors = cx.links.get_adjacencies().keys().filter_map(|id| cx.links.find_working_link(*id));
-        cx.links.find_parent_link().or_else(|| neighbors.find(|connection| cx.links[*connection].is_in_region()))
+        let source =
+            cx.links.find_parent_link().or_else(|| neighbors.find(|connection| cx.links[*connection].is_in_region()));
+        source.filter(|connection| is_heard(cx, *connection))
     }
 
     /// Returns whether `fetch` should wait for the hubs' links to the owner's region.
@@ -108,7 +128,8 @@ impl Synchronizer {
         fetch: &mut Fetch,
     ) -> Option<ConnectionId> {
         let preferred = if fetch.is_rotating() { None } else { self.find_preferred_source(cx, index, fetch) };
-        let source = preferred.or_else(|| fetch.choose_unasked_link(cx))?;
+        let source =
+            preferred.filter(|connection| is_heard(cx, *connection)).or_else(|| fetch.choose_unasked_link(cx))?;
         if fetch.attempt_count >= MAX_COORDINATED_ATTEMPT {
             fetch.asked_links.insert(source);
             fetch.last_source = Some(source);

@@ -234,3 +234,19 @@ fn change_arrives_promptly_although_a_parent_restarts_before_it_has_forwarded_th
     }
     Ok(())
 }
+
+/// The valid rows travel by fetches, and each node asks within its region first.
+#[test]
+fn repair_of_an_invalid_transaction_waits_for_no_paused_neighbor_in_the_region() -> TestResult {
+    (0..2).try_for_each(|paused_rank| {
+        run_scenario(&[("eze", 2), ("yul", 4)], |simulation| {
+            simulation.run_for(seconds(6.0))?;
+            let (owner, hosts) = (1, list_ranked_hosts(simulation, 1));
+            simulation.apply_action(Action::InvalidateNextTransaction(owner))?;
+            simulation.apply_action(Action::Pause(hosts[paused_rank]))?;
+            simulation.stop_instance(owner, 0)?;
+            let has_stop = |simulation: &Simulation| simulation.get_routed_keys(hosts[3], owner) == [1];
+            simulation.wait_until(seconds(1.2), has_stop).map(drop)
+        })
+    })
+}
