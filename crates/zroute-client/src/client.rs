@@ -171,6 +171,11 @@ impl Client {
         self.send(self.build_request(Method::DELETE, &["v1", "members", check_segment(node)?])).await.map(drop)
     }
 
+    /// Deletes this server's rows, removes it from the fleet and ends its agent.
+    pub async fn leave_fleet(&self) -> Result<(), Error> {
+        self.send(self.build_request(Method::POST, &["v1", "leave"])).await.map(drop)
+    }
+
     /// Makes this agent ignore the rows of `node`, or use them again.
     pub async fn set_muted(&self, node: &str, muted: bool) -> Result<(), Error> {
         self.send(self.build_request(get_switch_method(muted), &["v1", "members", check_segment(node)?, "mute"]))

@@ -51,7 +51,7 @@ pub struct DiskError {
 /// Why a write failed. It changed nothing, except that after `Disk` it may take effect at the next restart.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {
-    /// The node has not finished its start.
+    /// The node has not finished its start, or is about to exit.
     #[error("the node is not ready")]
     NotReady,
     /// The upserts and deletes of a replacement exceed the size of a transaction.
@@ -146,6 +146,11 @@ pub enum Event {
     Ready,
     /// Another live node has this node's name. This one is no longer needed as a replica; exit with this message.
     Fenced(String),
+    /// The leave of [`crate::Node::start_leave`] has ended; exit.
+    Left {
+        /// Enough peers have the deletes and the removal. Otherwise they may still count the node as a member.
+        is_confirmed: bool,
+    },
     /// Record this in the quarantine.
     Rejected(Rejection),
     /// The table now reflects these versions. Emitted only with [`crate::Config::trace_transactions`].

@@ -60,7 +60,7 @@ pub use identity::history::HistoryDelta;
 pub use identity::legacy::{LegacyDrain, LegacyEpoch, LegacyState};
 pub use identity::lineage::WriterRecord;
 pub use identity::settings::{SettingEntry, SettingKey};
-pub use node::{MemberView, Node, RemoveError, Status};
+pub use node::{LeaveError, MemberView, Node, RemoveError, Status};
 pub use propagation::WaitRequest;
 pub use range_set::RangeSet;
 pub use rejection::{InputError, RejectionReason};

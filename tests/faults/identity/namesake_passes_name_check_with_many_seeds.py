@@ -8,7 +8,7 @@ Expected: it does not join, and the original's instance stays routed on the tent
 --control gives the new host its own name.
 """
 
-# case: open K471
+# case: fixed K471
 
 import sys
 import time

@@ -1,7 +1,8 @@
 """An unmute during the start after a disk loss lifts all other mutes.
 
 Promise: docs/runbook.md (Lost disk): "The agent recovers up to 64 mutes from its peers".
-Trigger: a server mutes two owners and loses its disk. While its peers pause, it starts and accepts an unmute of one.
+Trigger: a server mutes two owners and loses its disk. It starts while its peers pause, and a client repeats an unmute
+of one until it is accepted.
 Expected: it routes to that owner and not to the other, also after a restart of all servers.
 --late-holder instead pauses only the last peer that has the mutes, until the start has ended without it.
 """
@@ -34,9 +35,10 @@ with Fleet(3) as fleet:
     else:
         unmuted_owner.pause()
         observer.start()
-        wait_until(lambda: observer.run_cli("unmute", unmuted_owner.name).returncode == 0, 3)
-        assert not observer.is_ready()
+        wait_until(lambda: observer.get_json("/v1/status"), 10)
+        assert observer.run_cli("unmute", unmuted_owner.name).returncode != 0, "a start without peers took a write"
         unmuted_owner.resume()
+        wait_until(lambda: observer.run_cli("unmute", unmuted_owner.name).returncode == 0, 40)
     muted_owner.resume()
     fleet.wait_for_all(Node.is_ready, 40)
     expected = [f"web-{unmuted_owner.name}"]

@@ -7,7 +7,7 @@ Expected: that peer routes to web-1 or gives stale answers.
 --control gives the first start the correct clock.
 """
 
-# case: open K483
+# case: fixed K483
 
 import contextlib
 import time

@@ -8,7 +8,7 @@ Expected: the observer, which holds the owner's current epoch, routes to web-1 o
 --control omits the observer's cut, so that it has seen no death.
 """
 
-# case: open K483
+# case: fixed K483
 
 import time
 

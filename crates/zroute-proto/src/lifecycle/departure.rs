@@ -1,10 +1,12 @@
 //! [`Departure`]: the end of a process that may be the only holder of acknowledged writes.
 //!
-//! It is no member any more, but still a replica of its name. It exits once a peer has its dots.
+//! It is no member any more, but still a replica of its name. It exits once its peers have its dots.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::data::label::NodeId;
 use crate::event::Event;
 use crate::identity::dots::{DotSet, WriterId};
 use crate::timers::{Time, millis};
@@ -22,6 +24,8 @@ pub(crate) enum DepartureCause {
     Fenced(SocketAddr),
     /// Its start has found the name alive at this address. Its data directory may be of another cluster.
     Refused(SocketAddr),
+    /// An operator retires the server.
+    Leave,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,14 +42,20 @@ enum Progress {
 pub(crate) struct Departure {
     cause: DepartureCause,
     progress: Progress,
+    /// The number of peers that must have the node's dots, and those that have them.
+    required_count: usize,
+    holders: BTreeSet<NodeId>,
     next_round_at: Time,
 }
 
 impl Departure {
-    /// Without `has_changes`, the node has nothing to offer.
-    pub(super) fn new(cause: DepartureCause, has_changes: bool, run_time: Duration) -> Self {
-        let progress = if has_changes { Progress::Offering(run_time) } else { Progress::Complete };
-        Self { cause, progress, next_round_at: Time::ZERO }
+    pub(super) fn new(cause: DepartureCause, required_count: usize, run_time: Duration) -> Self {
+        let progress = if required_count > 0 { Progress::Offering(run_time) } else { Progress::Complete };
+        Self { cause, progress, required_count, holders: BTreeSet::new(), next_round_at: Time::ZERO }
+    }
+
+    pub(crate) fn is_leave(&self) -> bool {
+        self.cause == DepartureCause::Leave
     }
 
     /// Returns whether the node compares with its neighbors now.
@@ -64,31 +74,34 @@ impl Departure {
         }
     }
 
-    /// Compares the `committed` dots with those that a peer in `phase` has `held`. Returns whether to offer them to it.
-    pub(crate) fn compare_dots(&mut self, committed: &DotSet, held: &DotSet, phase: Phase) -> bool {
+    /// Compares the `committed` dots with those that `peer` has `held`. Returns whether to offer them to it.
+    pub(crate) fn compare_dots(&mut self, committed: &DotSet, peer: NodeId, held: &DotSet, phase: Phase) -> bool {
         if !matches!(self.progress, Progress::Offering(_)) {
             return false;
         }
         // The disks of all earlier releases have the same writer.
         let is_foreign = matches!(self.cause, DepartureCause::Refused(_))
             && !committed.select_writers(|writer| writer != WriterId::LEGACY).intersects(held);
-        if held.is_superset(committed) || (is_foreign && phase == Phase::Ready) {
+        let is_holder = held.is_superset(committed);
+        self.holders.extend(is_holder.then_some(peer));
+        if self.holders.len() >= self.required_count || (is_foreign && phase == Phase::Ready) {
             self.progress = Progress::Complete;
         }
-        self.progress != Progress::Complete && !is_foreign
+        !is_holder && !is_foreign
     }
 
     /// Returns the event that ends the process named `node`, once.
     pub(crate) fn poll_exit(&mut self, node: &str, run_time: Duration) -> Option<Event> {
-        let suffix = match self.progress {
-            Progress::Complete => "",
-            Progress::Offering(requested_at) if run_time >= requested_at + PROGRESS_TIMEOUT => {
-                "; no peer has confirmed that it has this agent's writes"
-            }
+        let is_confirmed = match self.progress {
+            Progress::Complete => true,
+            Progress::Offering(requested_at) if run_time >= requested_at + PROGRESS_TIMEOUT => false,
             Progress::Offering(_) | Progress::Ended => return None,
         };
         self.progress = Progress::Ended;
-        let (DepartureCause::Fenced(address) | DepartureCause::Refused(address)) = self.cause;
+        let (DepartureCause::Fenced(address) | DepartureCause::Refused(address)) = self.cause else {
+            return Some(Event::Left { is_confirmed });
+        };
+        let suffix = if is_confirmed { "" } else { "; no peer has confirmed that it has this agent's writes" };
         Some(Event::Fenced(format!("another live agent has the node name {node:?}, at {address}{suffix}")))
     }
 }

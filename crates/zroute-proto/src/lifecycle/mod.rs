@@ -244,9 +244,15 @@ impl Lifecycle {
     pub(crate) fn fence(&mut self, cx: &Context<'_>, address: SocketAddr) -> LifecycleEvent {
         let cause = if self.state.accepts_writes() { DepartureCause::Fenced } else { DepartureCause::Refused };
         let has_changes = cx.replicas[cx.env.own_index].replica.history.has_changes();
-        self.departure = Some(Departure::new(cause(address), has_changes, cx.get_run_time()));
+        self.departure = Some(Departure::new(cause(address), has_changes.into(), cx.get_run_time()));
         self.state = LifecycleState::Departing;
         LifecycleEvent::Fenced(address)
+    }
+
+    /// Ends the node once `required_count` peers have its removal.
+    pub(crate) fn leave(&mut self, cx: &Context<'_>, required_count: usize) {
+        self.departure = Some(Departure::new(DepartureCause::Leave, required_count, cx.get_run_time()));
+        self.state = LifecycleState::Departing;
     }
 
     pub(crate) fn get_departure_mut(&mut self) -> Option<&mut Departure> {

@@ -205,8 +205,8 @@ impl LinkSet {
         self.link_events.push_back(LinkEvent::Changed { adjacency_count: self.adjacencies.len() });
     }
 
-    /// Tells the neighbors that this node has checked its name.
-    pub(crate) fn announce_join(&mut self, env: &mut Environment) {
+    /// Tells the neighbors that this node has taken or given up its name.
+    pub(crate) fn announce_membership(&mut self, env: &mut Environment) {
         self.links.values_mut().for_each(|link| link.hello_due_at = env.now);
         self.report_change(env);
     }

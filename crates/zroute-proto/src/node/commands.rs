@@ -7,7 +7,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
 use crate::data::write_mark::UnknownVersion;
-use crate::event::{DiskError, WaitId, Write, WriteId};
+use crate::event::{DiskError, Event, WaitId, Write, WriteError, WriteId};
 use crate::propagation::WaitRequest;
 use crate::timers::Time;
 use crate::topology::RecordInterner;
@@ -25,15 +25,18 @@ pub enum RemoveError {
 }
 
 impl Node {
-    /// Submits a write. [`Event::WriteDone`](crate::Event::WriteDone) reports its outcome. Writes take effect in the order submitted.
+    /// Submits a write. [`Event::WriteDone`] reports its outcome. Writes take effect in the order submitted.
     pub fn submit_write(&mut self, now: Time, id: WriteId, write: Write) {
         self.observe_time(now);
+        if self.leave_write.is_some() {
+            return self.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::NotReady) });
+        }
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
     }
 
     /// Starts to wait until every member's lookups show this node's changes up to a version, and its drain state.
     ///
-    /// [`Event::WaitDone`](crate::Event::WaitDone) reports the outcome.
+    /// [`Event::WaitDone`] reports the outcome.
     pub fn start_wait(&mut self, now: Time, id: WaitId, request: WaitRequest) -> Result<(), UnknownVersion> {
         self.observe_time(now);
         self.with_propagation(|propagation, cx| propagation.start_wait(cx, id, request))
@@ -53,7 +56,7 @@ impl Node {
         self.with_writer(|writer, cx| writer.expect_write(cx, token));
     }
 
-    /// Reports the outcome of the outstanding [`Event::WriteLog`](crate::Event::WriteLog).
+    /// Reports the outcome of the outstanding [`Event::WriteLog`].
     pub fn handle_log_result(&mut self, now: Time, result: Result<(), DiskError>) {
         self.observe_time(now);
         self.with_writer(|writer, cx| writer.handle_log_result(cx, result));
@@ -137,7 +140,7 @@ impl Node {
 
     /// Asks every live member, this node included, to compare its table with this node's. Returns the survey's id.
     ///
-    /// Answers arrive as [`Event::SurveyAnswer`](crate::Event::SurveyAnswer) after about two seconds. A closed connection can lose a query or an
+    /// Answers arrive as [`Event::SurveyAnswer`] after about two seconds. A closed connection can lose a query or an
     /// answer; see [`Self::repeat_survey`].
     pub fn start_survey(&mut self, now: Time) -> u64 {
         let survey = self.sync.allocate_survey_id();

@@ -3,14 +3,29 @@
 use std::net::SocketAddr;
 
 use super::Node;
+use crate::data::change_set::ChangeSet;
+use crate::event::{Event, Write, WriteId};
 use crate::identity::dots::DotSet;
 use crate::network::{Channel, ConnectionId};
 use crate::state::LifecycleState;
-use crate::timers::Timer;
-use crate::wire::{Differences, Message, Payload, Routed};
+use crate::timers::{Time, Timer};
+use crate::wire::{Differences, MapEntry, Message, Payload, Removal, Routed};
 
 /// Neighbors with which a departing node compares in one round.
 const MAX_COMPARED_LINKS: usize = 4;
+/// Peers that must store a leave, so that the loss of one does not undo it.
+const MAX_LEAVE_HOLDERS: usize = 2;
+
+/// Why a leave has not begun. Nothing has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaveError {
+    /// No peer would learn of the leave.
+    #[error("this agent's table is stale, or it reaches no other member")]
+    Disconnected,
+    /// An earlier call has begun it.
+    #[error("this agent is leaving already")]
+    InProgress,
+}
 
 impl Node {
     /// Returns whether the process has given up its name. It accepts no write, gives no fresh answer and exits soon.
@@ -18,17 +33,65 @@ impl Node {
         self.get_state() == LifecycleState::Departing
     }
 
-    pub(super) fn start_departure(&mut self, survivor_address: SocketAddr) {
+    /// Retires this server: deletes all its rows as the write `id`, and refuses further writes. If that write succeeds,
+    /// the node removes itself from the fleet, and [`Event::Left`] follows.
+    pub fn start_leave(&mut self, now: Time, id: WriteId) -> Result<(), LeaveError> {
+        self.observe_time(now);
+        if self.leave_write.is_some() {
+            return Err(LeaveError::InProgress);
+        }
+        if !self.is_fresh() || self.count_required_holders() > self.list_joined_links().len() {
+            return Err(LeaveError::Disconnected);
+        }
+        self.submit_write(now, id, Write::Replace(ChangeSet::default()));
+        self.leave_write = Some(id);
+        self.advance_leave();
+        Ok(())
+    }
+
+    /// Continues or cancels a leave whose write has just ended.
+    pub(super) fn advance_leave(&mut self) {
+        let Some(leave_id) = self.leave_write.filter(|_| !self.is_fenced()) else { return };
+        match self.env.events.iter().find(|event| matches!(event, Event::WriteDone { id, .. } if *id == leave_id)) {
+            None => {}
+            Some(Event::WriteDone { result: Ok(_), .. }) => {
+                let (index, required_count) = (self.env.own_index, self.count_required_holders());
+                let previous = self.topology[index].removal.clone().unwrap_or_default();
+                self.topology.merge_removal(&mut self.env, index, &self.replicas.create_removal(index, previous));
+                self.with_lifecycle(|lifecycle, cx| lifecycle.leave(cx, required_count));
+                self.links.announce_membership(&mut self.env);
+                self.start_departure();
+            }
+            Some(_) => self.leave_write = None,
+        }
+    }
+
+    /// Returns the number of peers that must store a leave. Only the last member needs none.
+    fn count_required_holders(&self) -> usize {
+        let has_peer = self.replicas.iter().any(|member| member.is_listed() && member.id != self.env.id);
+        self.list_joined_links().len().clamp(has_peer.into(), MAX_LEAVE_HOLDERS)
+    }
+
+    fn list_joined_links(&self) -> Vec<ConnectionId> {
+        self.links.list_working_links(|link| link.peer.is_some_and(|peer| peer.is_joined))
+    }
+
+    fn start_departure(&mut self) {
         self.with_writer(|writer, cx| writer.cancel_recovery(cx));
         self.replicas.freeze_visibility();
         self.replicas.lend_table().expire_freshness();
+        self.env.timers.schedule(Timer::Startup, self.env.now);
+    }
+
+    /// Yields the node name to the process at `survivor_address`.
+    pub(super) fn handle_fence(&mut self, survivor_address: SocketAddr) {
+        self.start_departure();
         // A peer has one adjacency for each name, which belongs to the process that keeps it. New links form none.
         for connection in Vec::from_iter(self.links.iter().map(|(connection, _)| connection)) {
             self.links.close_link(&mut self.env, connection);
         }
         self.topology.restart_search_at(survivor_address);
         self.env.timers.schedule(Timer::Peering, self.env.now);
-        self.env.timers.schedule(Timer::Startup, self.env.now);
     }
 
     pub(super) fn advance_departure(&mut self) {
@@ -36,8 +99,7 @@ impl Node {
         let Some(departure) = self.lifecycle.get_departure_mut() else { return };
         self.env.events.extend(departure.poll_exit(&self.env.config.node, run_time));
         if departure.take_due_round(self.env.now) {
-            let links = self.links.list_working_links(|link| link.peer.is_some_and(|peer| peer.is_joined));
-            for connection in links.into_iter().take(MAX_COMPARED_LINKS) {
+            for connection in self.list_joined_links().into_iter().take(MAX_COMPARED_LINKS) {
                 self.with_sync(|sync, cx| sync.send_digest(cx, connection, true));
             }
         }
@@ -53,12 +115,20 @@ impl Node {
     pub(super) fn offer_own_rows(&mut self, connection: ConnectionId, differences: &Differences) {
         let (id, no_dots) = (self.env.id, DotSet::default());
         let committed = self.with_writer(|writer, cx| writer.get_committed_coverage(cx));
+        let Some(peer) = self.links.get(connection).and_then(|link| link.peer) else { return };
         let (Some(departure), Some(heads)) = (self.lifecycle.get_departure_mut(), &differences.heads) else { return };
         let held = heads.iter().find(|head| head.owner == id).map_or(&no_dots, |head| &head.coverage);
-        if departure.compare_dots(&committed, held, differences.phase) {
+        let entry = self.topology[self.env.own_index].to_map_entry(None);
+        let has_removal = |other: &MapEntry| {
+            other.record.node == entry.record.node && other.removal.as_ref().is_some_and(Removal::is_active)
+        };
+        if departure.is_leave() && !differences.entries.iter().any(has_removal) {
+            return self.links.send_message(connection, Channel::Control, &Message::Entries(vec![entry]));
+        }
+        if departure.compare_dots(&committed, peer.id, held, differences.phase) {
             self.replicas.share_own_rows(&self.env);
             // An owner takes its own rows only by a recovery, whose query returns along this link.
-            let message = if self.links.get(connection).and_then(|link| link.peer).is_some_and(|peer| peer.id == id) {
+            let message = if peer.id == id {
                 let payload = Payload::Ahead(committed);
                 Message::Routed(vec![Routed { source: id, destinations: [id][..].into(), hop_count: 0, payload }])
             } else {

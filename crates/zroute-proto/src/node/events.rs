@@ -65,7 +65,7 @@ impl Node {
         tracing::debug!(step = ?event, uptime_ms, "the start or catch-up has advanced");
         match event {
             LifecycleEvent::Joined => {
-                self.links.announce_join(&mut self.env);
+                self.links.announce_membership(&mut self.env);
                 self.with_topology(Topology::invalidate_own_record);
                 // The neighbors that connected meanwhile have not been compared with.
                 for connection in self.links.list_working_links(Link::is_in_region) {
@@ -86,7 +86,7 @@ impl Node {
                 self.topology.schedule_update(&mut self.env);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
-            LifecycleEvent::Fenced(address) => self.start_departure(address),
+            LifecycleEvent::Fenced(address) => self.handle_fence(address),
             LifecycleEvent::Published => self.env.events.push_back(Event::Published),
             LifecycleEvent::Ready => self.env.events.push_back(Event::Ready),
         }

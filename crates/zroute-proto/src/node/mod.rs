@@ -17,10 +17,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::commands::RemoveError;
+pub use self::departure::LeaveError;
 pub use self::status::{MemberView, Status};
 use crate::detector::FailureDetector;
 use crate::environment::Environment;
-use crate::event::Event;
+use crate::event::{Event, WriteId};
 use crate::flood::Flooder;
 use crate::lifecycle::Lifecycle;
 use crate::link::{LinkSet, LocalView};
@@ -48,6 +49,8 @@ pub struct Node {
     writer: LocalWriter,
     lifecycle: Lifecycle,
     propagation: PropagationTracker,
+    /// The write that deletes the rows of a leaving node.
+    leave_write: Option<WriteId>,
     rejection_limiters: BTreeMap<RejectionReason, MemberLimiters>,
 }
 
@@ -92,6 +95,7 @@ impl Node {
         self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
         self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
         self.publish_readiness();
+        self.advance_leave();
         self.run_sync(Timer::Messages, Synchronizer::send_batched_messages);
         let is_fresh = initial_state.is_fresh() && self.get_state().is_fresh();
         self.with_propagation(|propagation, cx| propagation.advance(cx, is_fresh));

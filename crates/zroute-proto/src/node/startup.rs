@@ -81,6 +81,7 @@ impl Node {
             writer,
             lifecycle,
             propagation: Default::default(),
+            leave_write: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use tokio::sync::{mpsc as async_mpsc, watch};
 use zroute_proto::{
-    CheckFailure, CheckUpdate, Contacts, DiskError, Event, Network, Node, NodeId, PropagationReport, SurveyReport,
-    Time, UnknownVersion, WaitId, WaitRequest, Write, WriteError, WriteId,
+    CheckFailure, CheckUpdate, Contacts, DiskError, Event, LeaveError, Network, Node, NodeId, PropagationReport,
+    SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, Write, WriteError, WriteId,
 };
 use zroute_table::read_boot_clock;
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
@@ -248,6 +248,7 @@ impl Driver {
                 Event::Published => self.publish_table()?,
                 Event::Ready => self.report_readiness(),
                 Event::Fenced(message) => bail!(message),
+                Event::Left { is_confirmed } => _ = self.agent.leave_outcome.send_replace(Some(is_confirmed)),
                 Event::Rejected(rejection) => {
                     let (reason, quarantine) = (rejection.reason.as_str(), &self.agent.quarantine);
                     quarantine.record_rejection(reason, &rejection.source, &rejection.detail, &rejection.sample);
@@ -317,6 +318,15 @@ impl Driver {
         self.next_wait_id += 1;
         self.node.start_wait(self.get_time(), WaitId(self.next_wait_id), request)?;
         self.pending_waits.insert(WaitId(self.next_wait_id), report_result);
+        Ok(())
+    }
+
+    /// Begins a leave. `report_result` gets the outcome of its deletes, unless this fails.
+    pub(crate) fn start_leave(&mut self, report_result: WriteCallback) -> Result<(), LeaveError> {
+        self.next_write_id += 1;
+        self.node.start_leave(self.get_time(), WriteId(self.next_write_id))?;
+        self.pending_writes.insert(WriteId(self.next_write_id), report_result);
+        tracing::info!("leaving the fleet");
         Ok(())
     }
 

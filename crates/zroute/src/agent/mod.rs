@@ -68,6 +68,8 @@ pub(crate) struct Agent {
     /// The origin of the state machine's time, on a clock for which a suspension of the host is a pause.
     start_time: Duration,
     is_published: AtomicBool,
+    /// Once a leave has ended, whether peers have confirmed it.
+    leave_outcome: tokio::sync::watch::Sender<Option<bool>>,
     /// The table is the previous process's, so it answers lookups before the agent is ready.
     pub(crate) has_resumed_table: bool,
     /// Conditions outside the protocol that need an operator's attention, by topic.
@@ -78,6 +80,13 @@ impl Agent {
     /// Returns whether the table is published.
     pub(crate) fn is_published(&self) -> bool {
         self.is_published.load(Ordering::Acquire)
+    }
+
+    /// Waits until a leave has ended. Fails if too few peers have confirmed it.
+    pub(crate) async fn wait_for_leave(&self) -> anyhow::Result<()> {
+        let is_confirmed = *self.leave_outcome.subscribe().wait_for(Option::is_some).await? == Some(true);
+        anyhow::ensure!(is_confirmed, "too few peers have confirmed the leave; repeat it after the agent's next start");
+        Ok(())
     }
 
     /// Sets or clears the warning on `topic`, and logs it unless the same one is already set.

@@ -147,6 +147,7 @@ impl PreparedAgent {
             constant_status,
             start_time,
             is_published: false.into(),
+            leave_outcome: Default::default(),
             has_resumed_table,
             warnings: Default::default(),
         });

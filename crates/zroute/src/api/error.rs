@@ -43,7 +43,10 @@ impl ApiError {
     }
 
     pub(super) fn not_ready() -> Self {
-        Self::unavailable("not_ready", "the agent is not ready: it has not yet joined the cluster and caught up")
+        Self::unavailable(
+            "not_ready",
+            "the agent is not ready: it has not yet joined the cluster and caught up, or is leaving it",
+        )
     }
 
     pub(super) fn stale() -> Self {

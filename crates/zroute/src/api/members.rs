@@ -1,4 +1,4 @@
-//! Endpoints about the fleet's servers: members, regions, removal, muting and the survey.
+//! Endpoints about the fleet's servers: members, regions, removal, leaving, muting and the survey.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -20,8 +21,8 @@ use super::ApiState;
 use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::parameters::{Query, Segment, parse_name, parse_seconds};
-use super::writes::submit_write;
-use crate::agent::Agent;
+use super::writes::{acquire_write_permit, convert_write_error, submit_write};
+use crate::agent::{Agent, ProtocolStopped};
 
 /// A node answers 1.5 s after the query. One that has not after this time is asked again.
 const SURVEY_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
@@ -67,6 +68,23 @@ pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node)
             RemoveError::Alive => ApiError::new(StatusCode::CONFLICT, "alive", message),
         }
     })?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Retires this server: deletes its rows, removes it from the fleet and ends the agent.
+#[utoipa::path(post, path = "/v1/leave", tag = "members",
+    responses((status = 204, description = "Peers have stored the deletes and the removal")))]
+pub(super) async fn leave_fleet(State(api): State<Arc<ApiState>>) -> ApiResult<StatusCode> {
+    let agent = &api.agent;
+    agent.check_ready()?;
+    // The shutdown waits for the permit.
+    let _write_permit = acquire_write_permit(&api)?;
+    let (sender, receiver) = oneshot::channel();
+    let report_result = Box::new(move |result| drop(sender.send(result)));
+    let result = agent.protocol.run_query(|driver| driver.start_leave(report_result)).await?;
+    result.map_err(|error| ApiError::unavailable("cannot_leave", format!("cannot leave: {error}")))?;
+    receiver.await.map_err(|_| ProtocolStopped)?.map_err(convert_write_error)?;
+    agent.wait_for_leave().await.map_err(|error| ApiError::unavailable("cannot_leave", error.to_string()))?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -147,6 +147,7 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(explain::explain_app))
         .routes(routes!(members::list_members))
         .routes(routes!(members::remove_member))
+        .routes(routes!(members::leave_fleet))
         .routes(routes!(members::mute_member, members::unmute_member))
         .routes(routes!(members::list_regions))
         .routes(routes!(members::run_survey))

@@ -161,6 +161,12 @@ async fn run_with_guard<T>(task: impl Future<Output = T>, guard: impl Sized, rel
     task.await
 }
 
+pub(super) fn acquire_write_permit(api: &ApiState) -> ApiResult<OwnedSemaphorePermit> {
+    api.write_permits.clone().try_acquire_owned().map_err(|_| {
+        ApiError::unavailable("overloaded", "the agent is shutting down, or too many writes wait for the disk")
+    })
+}
+
 pub(super) async fn submit_write(
     api: &ApiState,
     client: &ClientConnection,
@@ -168,9 +174,7 @@ pub(super) async fn submit_write(
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> WriteResponse {
     let agent = &api.agent;
-    let write_permit = api.write_permits.clone().try_acquire_owned().map_err(|_| {
-        ApiError::unavailable("overloaded", "the agent is shutting down, or too many writes wait for the disk")
-    })?;
+    let write_permit = acquire_write_permit(api)?;
     let timer = agent.metrics.write_duration.start_timer();
     let (sender, receiver) = oneshot::channel();
     let report_result = move |result| {
@@ -203,7 +207,7 @@ fn quarantine_write(agent: &Agent, error: ApiError, body: &[u8]) -> ApiError {
     error
 }
 
-fn convert_write_error(error: WriteError) -> ApiError {
+pub(super) fn convert_write_error(error: WriteError) -> ApiError {
     match &error {
         WriteError::NotReady => ApiError::not_ready(),
         WriteError::Invalid(change) => change.clone().into(),

@@ -162,6 +162,15 @@ pub(super) async fn set_muted(session: &mut Session, arguments: NodeArguments, m
     Ok(Outcome::Success)
 }
 
+pub(super) async fn leave_fleet(session: &mut Session) -> Result<Outcome, Error> {
+    let node = session.client.get_status().await?.node;
+    session.client.leave_fleet().await?;
+    session.output.print_result(&json!({"node": node, "left": true}), |output| {
+        output.print_line(format_args!("{node} has left the fleet, and its agent exits."))
+    })?;
+    Ok(Outcome::Success)
+}
+
 pub(super) async fn remove_member(session: &mut Session, arguments: NodeArguments) -> Result<Outcome, Error> {
     let node = arguments.node;
     session.client.remove_member(&node).await?;

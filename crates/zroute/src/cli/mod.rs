@@ -95,6 +95,8 @@ pub enum Command {
     Mute(Request<fleet::NodeArguments>),
     /// Reverse `mute`
     Unmute(Request<fleet::NodeArguments>),
+    /// Retire this server: delete its instances, remove it from the fleet and end its agent
+    Leave(Request<NoArguments>),
     /// Change the member list
     #[command(subcommand)]
     Member(MemberCommand),
@@ -144,6 +146,7 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
         Command::Wait(request) => request.run(propagation::wait_for_write),
         Command::Mute(request) => request.run(async |session, node| fleet::set_muted(session, node, true).await),
         Command::Unmute(request) => request.run(async |session, node| fleet::set_muted(session, node, false).await),
+        Command::Leave(request) => request.run(async |session, _| fleet::leave_fleet(session).await),
         Command::Member(MemberCommand::Remove(request)) => request.run(fleet::remove_member),
         Command::Config(ConfigCommand::Check(arguments)) => {
             let json = arguments.json;

@@ -49,7 +49,7 @@ pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let result = supervisor.and_then(|supervisor| runtimes.main.block_on(supervisor.supervise(&runtimes)));
     runtimes.shut_down();
     match result {
-        Ok(()) => Ok(ExitCode::SUCCESS),
+        Ok(exit_code) => Ok(exit_code),
         Err(error) if !is_started && log_format == LogFormat::Text => Err(error),
         // Through the logger, the line has the configured format and a blocked standard error cannot prevent the exit.
         Err(error) => {

@@ -1,6 +1,7 @@
 //! The main thread of a running agent: signals, the watchdog, the service manager and the shutdown.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::socket_activation::notify_service_manager;
 
 /// The time that each of the three steps of a shutdown may take, so that a stalled disk cannot prevent the exit.
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Tells a service manager not to restart the agent, which would join again.
+const LEAVE_EXIT_CODE: u8 = 3;
 
 pub(super) struct Supervisor {
     pub(super) agent: RunningAgent,
@@ -31,17 +34,18 @@ pub(super) struct Supervisor {
 }
 
 impl Supervisor {
-    /// Returns after a stop signal, or with the reason for which the agent cannot continue.
-    pub(super) async fn supervise(mut self, runtimes: &Runtimes) -> anyhow::Result<()> {
+    /// Returns after a stop signal or a leave, or with the reason for which the agent cannot continue.
+    pub(super) async fn supervise(mut self, runtimes: &Runtimes) -> anyhow::Result<ExitCode> {
         // A unit that waited for the join would time out whenever the seeds are down. STATUS shows the progress.
         notify_service_manager(&[NotifyState::Ready], &[]);
         let result = self.watch_loops(runtimes).await;
         notify_service_manager(&[NotifyState::Stopping], &[]);
         self.shut_down(result.is_ok()).await;
-        result
+        result?
     }
 
-    async fn watch_loops(&mut self, runtimes: &Runtimes) -> anyhow::Result<()> {
+    /// The outer error is a failure of the process, and the inner one that of a leave, whose client awaits the reply.
+    async fn watch_loops(&mut self, runtimes: &Runtimes) -> anyhow::Result<anyhow::Result<ExitCode>> {
         let (lookup_heartbeat, api_heartbeat) = (Arc::<Heartbeat>::default(), Arc::<Heartbeat>::default());
         let mut watchdogs =
             [("protocol", &self.agent.protocol_heartbeat), ("api-lookups", &lookup_heartbeat), ("api", &api_heartbeat)]
@@ -53,8 +57,9 @@ impl Supervisor {
         let [terminate, interrupt] = &mut self.stop_signals;
         loop {
             tokio::select! {
-                _ = terminate.recv() => return Ok(()),
-                _ = interrupt.recv() => return Ok(()),
+                _ = terminate.recv() => return Ok(Ok(ExitCode::SUCCESS)),
+                _ = interrupt.recv() => return Ok(Ok(ExitCode::SUCCESS)),
+                result = self.api.agent.wait_for_leave() => return Ok(result.map(|()| LEAVE_EXIT_CODE.into())),
                 Some(result) = self.tasks.join_next() => {
                     result??;
                     continue;
