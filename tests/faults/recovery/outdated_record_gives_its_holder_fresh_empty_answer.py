@@ -23,6 +23,8 @@ with Fleet(4) as fleet:
     owner.simulate_reboot()
     fleet.cut_network([owner, witness])
     owner.command_prefix += [] if IS_CONTROL else make_clock_prefix(3600)
+    # Without its contacts the disk looks restored, so the start waits for a quorum.
+    (owner.data_directory / "members.json").unlink()
     owner.start([witness])
     time.sleep(10)
     assert not owner.is_ready()

@@ -208,6 +208,6 @@ pub(crate) struct Adjacency {
     /// The published round-trip time, which follows the measured one with hysteresis. 0 within the region.
     pub rtt_ms: u16,
     pub is_selected: bool,
-    /// The process whose connection another process with the same name has last replaced.
-    pub replaced_incarnation: Option<u64>,
+    /// The connection of one process has replaced that of another with the same name.
+    pub has_replaced_process: bool,
 }

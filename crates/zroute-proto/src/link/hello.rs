@@ -145,17 +145,20 @@ impl LinkSet {
         let current = self.adjacencies.get(&peer.id).and_then(|adjacency| adjacency.connection);
         let current_incarnation = current.and_then(|current| self.links[&current].peer).map(|peer| peer.incarnation);
         if let Some(duplicate) = current.filter(|current| *current != connection) {
-            if !self.is_preferred_connection(connection, duplicate) {
-                return self.close_link(env, connection);
+            // Each process of a name keeps its link, over which it gets changes and the other's records.
+            let is_preferred = self.is_preferred_connection(connection, duplicate);
+            if current_incarnation == Some(peer.incarnation) {
+                self.close_link(env, if is_preferred { duplicate } else { connection });
             }
-            self.close_link(env, duplicate);
+            if !is_preferred {
+                return;
+            }
         }
         let new_adjacency =
-            Adjacency { connection: None, confirmed_at, rtt_ms: 0, is_selected: false, replaced_incarnation: None };
+            Adjacency { connection: None, confirmed_at, rtt_ms: 0, is_selected: false, has_replaced_process: false };
         let adjacency = self.adjacencies.entry(peer.id).or_insert(new_adjacency);
-        if current_incarnation.is_some_and(|incarnation| incarnation != peer.incarnation) {
-            adjacency.replaced_incarnation = current_incarnation;
-        }
+        adjacency.has_replaced_process |=
+            current_incarnation.is_some_and(|incarnation| incarnation != peer.incarnation);
         adjacency.confirmed_at = adjacency.confirmed_at.max(confirmed_at);
         let mut has_changed = adjacency.connection.replace(connection) != Some(connection);
         if peer.direction == Direction::Across {
@@ -175,14 +178,10 @@ impl LinkSet {
         let (candidate, other) = (&self.links[&candidate], &self.links[&other]);
         let get_incarnation = |link: &Link| link.peer.map(|peer| peer.incarnation);
         let get_joint_nonce = |link: &Link| link.peer.map(|peer| peer.nonce ^ link.nonce);
-        let has_returned = |peer: Peer| self.adjacencies[&peer.id].replaced_incarnation == Some(peer.incarnation);
-        if get_incarnation(candidate) != get_incarnation(other) && candidate.peer.is_some_and(has_returned) {
-            // Both processes are alive. Each needs its connection for an exchange of records, so that one exits.
-            candidate.opened_at > other.opened_at + SIMULTANEOUS_DIAL_WINDOW
-        } else if get_incarnation(candidate) != get_incarnation(other)
+        if get_incarnation(candidate) != get_incarnation(other)
             || candidate.opened_at.abs_diff(other.opened_at) > SIMULTANEOUS_DIAL_WINDOW
         {
-            candidate.opened_at >= other.opened_at
+            (candidate.opened_at, get_incarnation(candidate)) >= (other.opened_at, get_incarnation(other))
         } else {
             get_joint_nonce(candidate) > get_joint_nonce(other)
         }

@@ -135,7 +135,7 @@ impl LinkSet {
                 }
             }
             let adjacency = link.peer.and_then(|peer| self.adjacencies.get(&peer.id));
-            let has_restarted = adjacency.is_some_and(|adjacency| adjacency.replaced_incarnation.is_some());
+            let has_restarted = adjacency.is_some_and(|adjacency| adjacency.has_replaced_process);
             if has_restarted && now < link.opened_at + MIN_SUBSCRIPTION_TIME {
                 // Its previous process may have applied items without forwarding them, so the next uplink replays too.
                 deadline = deadline.min(link.opened_at + MIN_SUBSCRIPTION_TIME);

@@ -204,6 +204,10 @@ impl ReplicaStore {
     pub(crate) fn mark_alive(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
         let member = &mut self.members[index];
         (member.liveness, member.is_purged, member.is_removed) = (Liveness::Alive, false, false);
+        // The duration of a start verifies a reboot only if this node has followed it.
+        if !member.replica.history.has_changes_of_live_boot() {
+            member.readiness = Readiness::Ready;
+        }
         self.require_confirmation(env, index, valid_from);
     }
 
@@ -213,9 +217,11 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         if member.is_alive() {
             member.confirmation = Confirmation::Needed;
+            // Another process may follow the starting one unseen, and its heartbeats revive that one's record.
+            member.has_died &= member.is_established;
         }
         member.liveness = liveness;
-        member.has_died |= liveness == Liveness::Dead;
+        member.has_died |= liveness == Liveness::Dead && member.is_established;
         let has_removal = member.replica.history.get_removal().is_some_and(|removal| removal.is_active());
         let is_removed = has_removal && (liveness == Liveness::Dead || member.is_removed);
         if std::mem::replace(&mut member.is_removed, is_removed) != is_removed {

@@ -38,6 +38,8 @@ const FALLBACK_INTERVAL: Duration = millis(5000);
 /// About this many nodes of the fleet dial unmet addresses in each such interval. Together they dial as many as one stores,
 /// since at a heal each of those dials becomes a link.
 const UNMET_DIALER_COUNT: u32 = 32;
+/// Time in which a neighbor passes its name check, unless its name is alive elsewhere.
+const NAME_CHECK_TIME: Duration = millis(3000);
 /// Most owners that a node dials in each [`SLOW_RTT`] to bypass a slow link.
 const MAX_BYPASS_DIALS: usize = 4;
 
@@ -113,7 +115,12 @@ impl Topology {
     /// Returns whether the member at `address` has recently sent a hello, also on a link that does not work yet.
     fn hears_address(&self, cx: &Context<'_>, address: SocketAddr) -> bool {
         let is_heard = |link: &&Link| link.last_hello.is_some_and(|(_, at)| cx.env.now < at + SILENCE_TIMEOUT);
-        let mut peers = cx.links.iter_links().filter(is_heard).filter_map(|link| self.members.get(link.peer?.id));
+        // A process that does not pass its name check may be a copy of that member, on another host.
+        let may_be_member = |link: &&Link| {
+            link.peer.is_some_and(|peer| peer.is_joined) || cx.env.now < link.opened_at + NAME_CHECK_TIME
+        };
+        let links = cx.links.iter_links().filter(is_heard).filter(may_be_member);
+        let mut peers = links.filter_map(|link| self.members.get(link.peer?.id));
         peers.any(|member| member.record.address == address)
     }
 

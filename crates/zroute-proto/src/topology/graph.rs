@@ -52,7 +52,7 @@ pub(crate) struct Graph {
     pub ranked_members: Vec<Vec<NodeId>>,
     /// Reachable members of this region with a lower rank, in order of preference.
     pub uplink_candidates: Vec<NodeId>,
-    /// Reachable members that have not yet opened an epoch.
+    /// Reachable members that are not yet established.
     pub(super) joining_count: usize,
     /// Indexed by owner index: whether a path of working links leads to the member.
     working_paths: Vec<bool>,

@@ -67,7 +67,7 @@ pub(crate) struct Peering {
     /// Dead members that are not purged, in order of region and rank.
     pub(super) dead_members: Vec<(RegionIndex, NodeId)>,
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
-    /// The earliest next attempt after one that has succeeded. A peer that has a link to a namesake closes each new one at once.
+    /// The earliest next attempt after one that has succeeded. A peer can close each new link at once.
     pub(super) redial_times: BTreeMap<SocketAddr, Time>,
     pub(super) contacts: Contacts,
     /// `contacts` are those of the previous run, and may name members that the link map still lacks.

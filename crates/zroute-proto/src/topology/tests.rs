@@ -145,7 +145,7 @@ fn only_a_process_that_has_superseded_this_one_fences_it() {
     let Fixture { env, links, topology, .. } = &mut Fixture::new();
     let (own_index, own_incarnation) = (env.own_index, env.incarnation);
     let cx = &mut Context { env, state: LifecycleState::Fresh, links };
-    // An ended process has raised its sequence for its epoch, and then above the record of a third process.
+    // An ended process has raised its sequence twice, the second time above the record of a third process.
     for (superseded_incarnation, must_fence) in
         [(None, false), (None, false), (Some(own_incarnation - 1), false), (Some(own_incarnation), true)]
     {

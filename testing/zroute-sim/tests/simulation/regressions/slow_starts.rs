@@ -45,9 +45,7 @@ fn connect_to_peer_without_contacts(has_clone: bool) -> Result<bool, Violation> 
     Ok(simulation.get_neighbors(starter).contains(&peer))
 }
 
-/// The starter takes its link to the clone for one to the peer's address, and so does not dial that (K391).
 #[test]
-#[should_panic(expected = "with a clone, the starter has no connection")]
 fn start_dials_its_only_peer_although_a_clone_of_that_peer_has_connected_first() {
     assert!(connect_to_peer_without_contacts(false).unwrap(), "the starter has no connection even without a clone");
     assert!(connect_to_peer_without_contacts(true).unwrap(), "with a clone, the starter has no connection");

@@ -117,9 +117,8 @@ fn repair_of_an_invalid_transaction_takes_two_seconds_although_a_hub_dies() {
     run_scenario(&[("sea", 6), ("syd", 4), ("jnb", 4)], scenario).unwrap();
 }
 
-/// The original resumes and takes over all links. Peers close the clone's new ones for `SIMULTANEOUS_DIAL_WINDOW` (K520).
+/// The resumed original dials all peers of the clone.
 #[test]
-#[should_panic(expected = "the clone has a fresh route 2 s after the stop")]
 fn clone_shows_a_stop_or_is_fenced_within_two_seconds_after_the_original_resumes() {
     let (original, clone) = (4, 5);
     let scenario = |simulation: &mut Simulation| {
