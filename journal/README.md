@@ -44,6 +44,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | --- | --- |
 | [heartbeats](design/heartbeats.md) | Failure detection by heartbeats |
 | [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
+| [starts-and-exits](design/starts-and-exits.md) | Reboots without a quorum, departures, and `zroute leave` |
+| [live-boot](design/live-boot.md) | Outdated link records, and one link for each process |
 | [cold-start](design/cold-start.md) | The start of a whole fleet |
 | [mass-restart](design/mass-restart.md) | The restart of most of a region |
 | [key-rotation](design/key-rotation.md) | Rotating the cluster key without closing connections |

@@ -1,7 +1,7 @@
 """After a disk loss, a server lacks its mutes if their last holder returns only after its start.
 
 Promise: docs/runbook.md (Lost disk): "The agent recovers up to 64 mutes from its peers".
-Trigger: a server mutes an owner and loses its disk. Two peers reboot, and the other pauses until the start has ended.
+Trigger: a server mutes an owner and loses its disk. Two peers lose their tables, and the other pauses until the start has ended.
 Expected: within 10 s of that peer's return the mute is in effect, and it is also after a restart of all servers.
 --removed first removes the server. The mute must then stay lifted, since the name's next server is another one.
 """
