@@ -33,7 +33,7 @@ No design can do better without a clock, since both orders of two concurrent wri
 | The live boot is a register | It comes from the link record, and the owner's answer confirms it | A reboot then unroutes rows without a write, also on a failed disk |
 | A removal hides at once | It unlists a dead member, and only a new data directory hides rows | The simulator showed fresh empty answers for a live server that was removed across a cut |
 | A removal hides whole writers | It hides the versions that its agent has seen | With whole writers, a write or a drain that was acknowledged after the removal was lost (K340, K351), and K147 and K342 still failed: there the agent knows no writer. A replacement now answers such a removal with a replacement of all rows. K351 and K362 seemed to contradict each other, but differ in whether the replacement knew the drain when it wrote |
-| A writer starts one above the highest version seen | A table's first writer also starts above the Unix time in microseconds, up to 2^52 | In the audit's cold start, an owner lost every copy, and its next write got version 4 after 3,442: 8,432 violations of P2 and 454 of P6. With the floor there are none. A first version takes 8 bytes again, as in 0.3.0 |
+| A writer starts one above the highest version seen | It also starts above the Unix time in microseconds, up to 2^52 | In the audit's cold start, an owner lost every copy, and its next write got version 4 after 3,442: 8,432 violations of P2 and 454 of P6. With the floor there are none. A first version takes 8 bytes again, as in 0.3.0 |
 | 65,535 writers | 8,192 | A head has one range for each writer, and a set has at most 16,384 |
 
 ## Wrong guesses
@@ -43,6 +43,8 @@ No design can do better without a clock, since both orders of two concurrent wri
   all rows of the other (K600). Now a merge keeps the tombstones of each history for good: at most 64, or 1 KB.
 - Running siblings with one app and address would be interchangeable. If only one has a check or a lease, showing the other keeps a crashed instance routed (K601).
 - The dot of a verdict would tell all about it. In 150,000 random histories its client's write was unseen, or in conflict, while the verdict was neither.
+- Failed log writes would be rare. On a nearly full disk, one client that repeated a large write added 12 writers a second, and reached the limit in 10 minutes (K602).
+  A write that ends before its last byte now reuses its versions. A disk whose `fsync` keeps failing and recovering still adds one each time.
 - A peer would never send dots below its writer's record. The fuzzer did, and the saved state then differed from memory.
 
 ## Left open

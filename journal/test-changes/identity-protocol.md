@@ -16,3 +16,6 @@ Most tests changed only in how they build a header, a set of versions or a snaps
 | `transaction_of_an_earlier_epoch_is_not_forwarded_and_is_reported_if_invalid` | It is not forwarded | One of an unknown writer is forwarded if valid, and not applied | No history is obsolete |
 | `peer_cannot_exhaust_the_versions_of_a_joining_node` | Its epoch is low | It has ended its join, and has taken no version | |
 | `log_of_format_3_restores_the_rows_that_it_was_written_with` | Not separate: the table's digest | Rows, standings and versions | The digest covered write times |
+| `replicas/successors_tests.rs`, 8 tests | Entering a later epoch without a merge | `transaction_of_an_unknown_writer_waits_for_its_record_and_keeps_the_owner_routable` | A replica follows all writers at once |
+| `data/recovery_tests.rs`, 6 tests | Which of two histories wins, by write times | The properties in `data/replica_tests.rs` | Neither wins |
+| `reopen_refuses_a_missing_foreign_truncated_older_or_shared_file` in `zroute-table` | A group-writable table is refused | It loses that permission, and opens | The start on a Kubernetes volume was fixed that way |

@@ -44,6 +44,8 @@ pub enum Write {
 pub struct DiskError {
     /// The disk or its quota is full.
     pub is_full: bool,
+    /// The content was not written to its end, so neither the log nor any copy of it holds its transactions.
+    pub is_incomplete: bool,
     /// The operation and its cause.
     pub message: String,
 }

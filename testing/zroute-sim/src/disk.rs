@@ -136,8 +136,8 @@ impl Disk {
             }
         };
         let is_torn = self.random.random();
-        self.interrupt_write(write, is_torn);
-        Some(Err(DiskError { is_full: self.mode == DiskMode::Full, message: message.to_owned() }))
+        let is_incomplete = !self.interrupt_write(write, is_torn) && is_torn;
+        Some(Err(DiskError { is_full: self.mode == DiskMode::Full, is_incomplete, message: message.to_owned() }))
     }
 
     pub(crate) fn create_backup(&mut self) {
@@ -179,18 +179,22 @@ impl Disk {
     }
 
     /// Stores all or nothing of `write`. If `is_torn`, an append stores a prefix, which zeros may follow.
-    fn interrupt_write(&mut self, write: PendingWrite, is_torn: bool) {
-        let Some(mut bytes) = write.bytes else { return };
+    ///
+    /// Returns whether all of the write is stored.
+    fn interrupt_write(&mut self, write: PendingWrite, is_torn: bool) -> bool {
+        let Some(whole) = write.bytes else { return false };
+        let mut bytes = whole.clone();
         if is_torn && !write.replace {
-            let length = bytes.len();
-            bytes.truncate(self.random.random_range(0..=length));
+            bytes.truncate(self.random.random_range(0..=whole.len()));
             if self.random.random() {
-                bytes.resize(length, 0);
+                bytes.resize(whole.len(), 0);
             }
-            self.store_bytes(false, bytes);
-        } else if self.random.random() {
-            self.store_bytes(write.replace, bytes);
+        } else if !self.random.random::<bool>() {
+            return false;
         }
+        let is_whole = bytes == whole;
+        self.store_bytes(write.replace, bytes);
+        is_whole
     }
 
     fn store_bytes(&mut self, replace: bool, bytes: Vec<u8>) {

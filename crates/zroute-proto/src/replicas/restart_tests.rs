@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use zroute_table::{LookupError, OwnerIndex, Writer};
 
-use super::{ReplicaStore, SavedState, StagedSlice, can_resume_table};
+use super::{ReplicaEvent, ReplicaStore, SavedState, StagedSlice, can_resume_table};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::durations::SILENCE_TIMEOUT;
 use crate::event::Event;
 use crate::fixture::{
-    BOOT_ID, FIRST_VERSION, Fixture, START, WRITER, create_address, create_changes, create_entry, create_head,
-    create_transaction,
+    BOOT_ID, FIRST_VERSION, Fixture, START, WRITER, create_address, create_changes, create_coverage, create_entry,
+    create_head, create_transaction, create_writer_record,
 };
 use crate::identity::deletes::KEPT_TOMBSTONE_COUNT;
 use crate::identity::dots::WriterId;
+use crate::identity::lineage::WriterRecord;
 use crate::log::{CheckpointWriter, ProcessStamp, Replay, replay, replay_source};
 use crate::state::{Class, Liveness};
 use crate::wire::LinkRecord;
@@ -320,4 +321,27 @@ fn older_merge_after_a_restart_hides_the_owner_of_a_deferred_stop_until_it_is_co
     assert_eq!(receiver.count_routes(), 0);
     receiver.apply_transaction(create_deletes(2001, 0..1000));
     assert_eq!(receiver.count_routes(), 1);
+}
+
+#[test]
+fn transaction_of_an_unknown_writer_waits_for_its_record_and_keeps_the_owner_routable() {
+    let (mut receiver, mut upsert) = (Receiver::new([create_upserts(0, 0..1)]), create_upserts(0, 1..2));
+    let (id, added) = (WriterId(8), create_coverage(1));
+    let record = WriterRecord { id, start: FIRST_VERSION + 1, parent: Some(WRITER), added, ..create_writer_record() };
+    (upsert.header.writer, upsert.header.first_version) = (id, record.start + 1);
+    receiver.apply_transaction(upsert);
+    let Fixture { env, replicas, .. } = &mut receiver.fixture;
+    let query = ReplicaEvent::WriterNeeded(replicas[receiver.index].id, id);
+    for _ in 0..3 {
+        env.now += Duration::from_millis(300);
+        replicas.run_hold_timers(env);
+        assert_eq!(std::iter::from_fn(|| replicas.poll_event()).filter(|event| *event == query).count(), 1);
+        assert!(replicas[receiver.index].visibility.is_routable());
+    }
+    assert_eq!(replicas.get_table().get_row_count(receiver.index), 1);
+    replicas.add_writers(env, receiver.index, &[record]);
+    receiver.apply_slices(1);
+    receiver.expire_held_transactions();
+    assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable());
+    assert_eq!(receiver.count_routes(), 2);
 }

@@ -302,7 +302,7 @@ impl LocalWriter {
         if self.log.may_hold_failed_writes {
             self.refuse_queued_writes(cx, &WriteError::Disk(error.clone()));
         }
-        for Waiter { id, write, .. } in self.abandon_uncommitted_versions(cx) {
+        for Waiter { id, write, .. } in self.abandon_uncommitted_versions(cx, !error.is_incomplete) {
             self.unanswered_bytes -= write.count_bytes();
             self.log.may_hold_failed_writes = true;
             cx.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::Disk(error.clone())) });
@@ -312,8 +312,8 @@ impl LocalWriter {
     /// Drops the outstanding log write and the queued transactions. Returns the writes that are not durable, in order.
     ///
     /// The file may hold some of them. So no write is acknowledged, not even a repeated one, until the file has been
-    /// replaced, and their versions are not assigned again, since a backup may have copied it.
-    pub(super) fn abandon_uncommitted_versions(&mut self, cx: &mut Context<'_>) -> Vec<Waiter> {
+    /// replaced. If they `may_be_stored`, their versions are not assigned again, since a backup may have copied it.
+    pub(super) fn abandon_uncommitted_versions(&mut self, cx: &mut Context<'_>, may_be_stored: bool) -> Vec<Waiter> {
         let (committed_end, log) = (self.committed_end, &mut self.log);
         let is_durable = |waiter: &Waiter| {
             (waiter.versions.start == waiter.versions.end || waiter.versions.end <= committed_end)
@@ -326,8 +326,15 @@ impl LocalWriter {
         self.unapplied.retain(|planned| {
             planned.versions.end <= committed_end || log.unsynced_versions.contains_range(planned.versions)
         });
-        if self.next_version > committed_end {
+        let writer = self.identity.writer;
+        let applied = cx.replicas[cx.env.own_index].replica.get_seen();
+        let has_later_verdict =
+            applied.get_writer_end(writer).max(log.unsynced_versions.get_writer_end(writer)) > committed_end;
+        if self.next_version > committed_end && (may_be_stored || has_later_verdict) {
             self.end_writer(cx, true);
+        } else if self.next_version > committed_end && !self.identity.has_ended {
+            (self.next_version, self.plan) = (committed_end, None);
+            self.record_assigned_versions(cx);
         }
         self.pending_rows.clear();
         // The cleared entries may have hidden durable changes that are still being applied.

@@ -1,7 +1,7 @@
 //! The writer under which this node assigns versions.
 //!
 //! A writer continues, also across restarts, while its table has all of its dots and its base has all others. So a new
-//! one follows a start without that table, a failed or abandoned log write, and a merge of unseen dots. It exists only
+//! one follows a start without that table, an unacknowledged log write that may be stored, and a merge of unseen dots. It exists only
 //! once its first transaction is published, so failing writes leave no trace.
 
 use rand::RngExt;
@@ -24,7 +24,7 @@ use crate::wire::{Notice, Phase};
 
 /// From this many writers on, each new one is logged as a warning.
 const WARNING_WRITER_COUNT: usize = 1024;
-/// The highest start that a table's first writer takes from the clock. It is in the year 2112.
+/// The highest start that a writer takes from the clock. It is in the year 2112.
 const MAX_CLOCK_VERSION: u64 = VERSION_LIMIT / 2;
 /// Writers whose assigned dots the table remembers.
 const MAX_ASSIGNED_RANGES: usize = 4;
@@ -129,10 +129,8 @@ impl LocalWriter {
         let id = ids.into_iter().find(|id| !lineage.contains(*id)).expect("the sequence is endless");
         let (mut record, has_gap) =
             (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
-        if cx.replicas.get_table_writers().assigned.is_empty() {
-            // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
-            record.start = record.start.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION));
-        }
+        // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
+        record.start = record.start.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION));
         (self.identity.writer, self.identity.start) = (id, record.start);
         (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
         cx.replicas.get_table_writers_mut().min_repeat_version.get_or_insert(record.start);

@@ -66,7 +66,7 @@ impl LocalWriter {
         }
         tracing::warn!("a log write is stalled, so its changes will be written again under new versions");
         self.publish_waiting_verdicts(cx);
-        let waiters = self.abandon_uncommitted_versions(cx);
+        let waiters = self.abandon_uncommitted_versions(cx, true);
         if let Some(oldest) = waiters.first() {
             self.stall.repeated_write.take_if(|write| write.id != oldest.id);
             let initial = RepeatedWrite { id: oldest.id, abandoned_count: 0, first_started_at: self.stall.started_at };

@@ -43,7 +43,7 @@ fn write_is_flooded_and_acknowledged_after_its_log_write() {
 
 #[test]
 fn failed_log_write_fails_the_write_and_floods_nothing() {
-    let error = DiskError { is_full: true, message: "no space".into() };
+    let error = DiskError { is_full: true, is_incomplete: false, message: "no space".into() };
     assert_eq!(run_write(LifecycleState::Fresh, Err(error.clone())), (Err(WriteError::Disk(error)), false));
 }
 

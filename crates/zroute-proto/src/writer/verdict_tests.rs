@@ -104,7 +104,11 @@ impl TestOwner {
             before_step(self);
             let now = self.fixture.env.now;
             if self.log_done_at.take_if(|time| *time <= now).is_some() {
-                let error = self.is_disk_full.then(|| DiskError { is_full: true, message: "no space".into() });
+                let error = self.is_disk_full.then(|| DiskError {
+                    is_full: true,
+                    is_incomplete: false,
+                    message: "no space".into(),
+                });
                 self.call_writer(|writer, cx| writer.handle_log_result(cx, error.map_or(Ok(()), Err)));
             }
             self.call_writer(LocalWriter::advance);
@@ -382,4 +386,23 @@ fn lease_of_a_blocked_client_continues_while_another_client_renews() {
     owner.submit_write(create_other_renewal());
     owner.run_for(millis(2000), |_| {});
     assert_eq!(owner.get_verdict(), HealthVerdict::Healthy, "the lease of a blocked client has ended");
+}
+
+#[test]
+fn failed_write_adds_a_writer_only_if_it_may_be_stored() {
+    for (is_incomplete, expected_count) in [(true, 1), (false, 6)] {
+        let mut owner = TestOwner::new(Health::default());
+        for index in 0..5 {
+            owner.submit_write(Write::Changes(create_changes("failed")));
+            owner.call_writer(LocalWriter::advance);
+            owner.fixture.env.events.clear();
+            let error = DiskError { is_full: true, is_incomplete, message: "no space".into() };
+            owner.call_writer(|writer, cx| writer.handle_log_result(cx, Err(error)));
+            owner.submit_write(Write::Changes(create_changes(&format!("stored-{index}"))));
+            owner.run_for(millis(500), |_| {});
+        }
+        let (index, replicas) = (owner.fixture.env.own_index, &owner.fixture.replicas);
+        assert_eq!((owner.acknowledged_count, replicas.get_table().get_row_count(index)), (5, 6));
+        assert_eq!(replicas[index].replica.history.get_lineage().count_records(), expected_count);
+    }
 }

@@ -60,7 +60,9 @@ fn row_that_repeats_a_failed_write_is_planned_again() {
     assert!(run_step(&mut fixture));
     fixture.node.submit_write(fixture.now, WriteId(2), Write::Changes(create_upserts(0..5000, 1)));
     assert!(!run_step(&mut fixture));
-    fixture.node.handle_log_result(fixture.now, Err(DiskError { is_full: true, message: String::new() }));
+    fixture
+        .node
+        .handle_log_result(fixture.now, Err(DiskError { is_full: true, is_incomplete: false, message: String::new() }));
     fixture.run_for(3000);
     assert_eq!(list_own_rows(&fixture), Vec::from_iter((0..5000).map(|index| (index, 1))));
 }

@@ -151,11 +151,18 @@ pub(super) struct LogFile {
     staged: Option<StagedFile>,
     /// See [`CorruptLog::copy_path`]. It is `None` once the file has that name.
     corrupt_copy_path: Option<PathBuf>,
+    /// The last byte of a frame or of a replacement has been written since [`Self::take_completion`].
+    has_completed_content: bool,
 }
 
 impl LogFile {
     pub(super) fn new(path: PathBuf, corrupt_copy_path: Option<PathBuf>) -> Self {
-        Self { path, current: None, staged: None, corrupt_copy_path }
+        Self { path, current: None, staged: None, corrupt_copy_path, has_completed_content: false }
+    }
+
+    /// Returns whether the log may have held the whole content of the last write, even if that has then failed.
+    pub(super) fn take_completion(&mut self) -> bool {
+        std::mem::take(&mut self.has_completed_content)
     }
 
     /// Writes a part of a new file, which replaces the log with the last part.
@@ -171,6 +178,7 @@ impl LogFile {
         };
         pieces.iter().try_for_each(|piece| staged.file.write_all(piece))?;
         if is_last {
+            self.has_completed_content = true;
             let length = staged.file.stream_position()?;
             // A write at an offset would restore the length of a file that is truncated concurrently, and leave a hole.
             fcntl_setfl(&staged.file, OFlags::APPEND)?;
@@ -188,7 +196,9 @@ impl LogFile {
         if (metadata.len(), metadata.modified()?) != (length, previous.modified()?) {
             return Err(self.create_modification_error());
         }
-        if let Err(error) = pieces.iter().try_for_each(|piece| file.write_all(piece)).and_then(|()| file.sync_data()) {
+        let result = pieces.iter().try_for_each(|piece| file.write_all(piece));
+        self.has_completed_content = result.is_ok();
+        if let Err(error) = result.and_then(|()| file.sync_data()) {
             // If this also fails, a restart may replay the unacknowledged write, which a client must expect anyway.
             let _ = file.set_len(length).and_then(|()| file.sync_data());
             return Err(error);

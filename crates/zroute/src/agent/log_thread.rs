@@ -40,7 +40,10 @@ pub(super) fn run_log_thread(
         timer.observe_duration();
         // The protocol thread reuses the memory of a large transaction only if it holds the last reference.
         drop(pieces);
-        let result = result.map_err(convert_error).inspect_err(|_| agent.metrics.log_errors.increment());
+        let is_incomplete = !log_file.take_completion();
+        let result = result
+            .map_err(|error| convert_error(&error, is_incomplete))
+            .inspect_err(|_| agent.metrics.log_errors.increment());
         if is_last || result.is_err() {
             agent.set_warning(
                 "log",
@@ -54,7 +57,7 @@ pub(super) fn run_log_thread(
     Ok(())
 }
 
-fn convert_error(error: io::Error) -> DiskError {
+fn convert_error(error: &io::Error, is_incomplete: bool) -> DiskError {
     let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
-    DiskError { is_full, message: error.to_string() }
+    DiskError { is_full, is_incomplete, message: error.to_string() }
 }
