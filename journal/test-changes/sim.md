@@ -28,7 +28,8 @@ Renames that only drop the word "epoch" are left out.
 | `rollback_of_a_late_recovery_*` | The write comes during a load | It comes after 10 staged pages | Only a start loads pages |
 | `holders`: two waits for an epoch | A new epoch | The phase after the recovery | There is no epoch |
 | `purges_of_large_owners_have_pauses_between_them` | After removals | After the retention period | A removal purges nothing |
-| `healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute`, `availability_checker_detects_a_renewal_by_a_fenced_process` | A hidden mute; a full disk delays the exit | A hidden owner; a cut delays the exit | Mutes are writes; there is no handover |
+| `healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute`, `availability_checker_detects_a_renewal_by_a_fenced_process` | A hidden mute; a full disk delays the exit | A hidden owner; a delay and a cut prolong the exit | Mutes are writes; there is no handover |
+| `one_of_two_copies_of_a_memory_exits_after_a_heal_and_both_stops_hold`, new in this release | Both rows are `stopped` | Both are listed and unrouted | A replica's merge can drop a colliding stop before the survivor compares it. The row is then a conflict |
 | Expected failures that now pass | K15, K18, K92's lost queries, K147's earlier writes, K350, a row lost with a disk snapshot | Ordinary tests | |
 
 Seeds with an odd tens digit have extra faults from seed 0 on, formerly from 10,000, and of ten kinds. Clock steps now also meet disk losses in the other seeds.
@@ -48,5 +49,6 @@ disk loss; a removal as a reason to forget a stop; drains after a disk loss; P7 
 | A deleted row with a lease or check may be listed again as a conflict | See `verdicts_after_an_old_disk_undo_no_lost_write` |
 | A delete need not be part of its transaction if no acknowledged write has restored the row, or after a fork | A replacement deletes only rows that exist. Seed 290184637 of 0.3.0 was this false alarm |
 | From a revert until convergence, the name's order is not checked. Then each last write of the survivor is, unless a table was lost since the snapshot | Two contents have one version, and nobody can know before they meet |
-| P7 does not count the observer's own suspension | It cannot measure that |
+| P7 does not count the observer's own suspension, nor does the 5 s after which an isolated node must know that | It cannot measure that |
+| A row may be routed after a concurrent stop, if a running row of another boot may have superseded that stop | The stop is then causally undone, and a running row of another boot blocks no route |
 | A mute or drain is not checked while a failed, lost or concurrent write of it may hold | Mutes are writes |

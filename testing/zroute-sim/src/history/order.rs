@@ -91,7 +91,8 @@ impl OwnerHistory {
                 || is_sibling(other))
                 && !matches!(record.outcome, WriteOutcome::Refused(_))
                 && (record.kind == WriteKind::Replacement
-                    || record.changes.iter().any(has_delete) && self.count_deletes() > REMEMBERED_DELETE_COUNT)
+                    || record.changes.iter().any(has_delete)
+                        && self.count_concurrent_deletes(write) > REMEMBERED_DELETE_COUNT)
         };
         self.is_forked()
             && (key_writes.any(is_sibling)
@@ -101,9 +102,10 @@ impl OwnerHistory {
                 || self.has_collision_after(key, self.writes[write].origin.time))
     }
 
-    fn count_deletes(&self) -> usize {
+    fn count_concurrent_deletes(&self, write: usize) -> usize {
         let deletes = self.keys.iter().flat_map(|key| &key.revisions).filter(|revision| revision.state.is_none());
-        deletes.map(|revision| revision.writes.len()).sum()
+        let is_ordered = |other: usize| self.must_write_precede(other, write) || self.must_write_precede(write, other);
+        deletes.flat_map(|revision| &revision.writes).filter(|&&other| !is_ordered(other)).count()
     }
 
     /// Whether the repair of a collision may have replaced `revision` of `key`.

@@ -260,6 +260,9 @@ fn availability_checker_detects_a_renewal_by_a_fenced_process() {
         simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
         simulation.start_instance(CLONE, 2)?;
         simulation.run_for(seconds(10.0))?;
+        // The delay leaves time for the cut below.
+        let delay = LinkFault::new(&[CLONE], &simulation.list_hosts(), LinkEffect::Delay(seconds(0.05)));
+        simulation.apply_action(Action::AddLinkFault(1, delay))?;
         simulation.apply_action(Action::Resume(OWNER))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
         // No peer confirms its rows, so the fenced process runs until its timeout.
