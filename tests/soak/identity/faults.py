@@ -3,7 +3,7 @@
 import signal
 import subprocess
 import time
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 
 from hosts import Host, get_time
 
@@ -99,6 +99,28 @@ class Faults:
     def cut_host(self):
         with self.cluster.cut_network([self.host, *self.peers[: self.choose_option("companions", [0, 1, 2])]]):
             self.sleep_randomly(3, 9, 17)
+
+    def reboot_in_cut(self):
+        side = [self.host, *self.peers[: self.choose_option("companions", [0, 1, 2])]]
+        with self.cluster.record_outage(self.host.name):
+            with self.cluster.cut_network(side):
+                self.sleep_randomly(0, 3, 9)
+                self.lose_memory(["table", "boot", "boot"])
+                self.host.start()
+                self.sleep_randomly(8, 18)
+            self.host.wait_for_writes()
+
+    def reboot_most_hosts(self):
+        hosts = [self.host, *self.peers[: self.choose_option("companions", [3, 4])]]
+        with ExitStack() as outages:
+            for host in hosts:
+                outages.enter_context(self.cluster.record_outage(host.name))
+                host.reboot()
+            for host in hosts:
+                self.sleep_randomly(0, 0, 4)
+                host.start()
+            for host in hosts:
+                host.wait_for_writes()
 
     def lose_disk(self):
         for _ in range(self.choose_option("repetitions", [1, 1, 2, 3])):
@@ -218,6 +240,8 @@ BACKGROUND_FAULTS = [
 ]
 MAIN_FAULTS = [
     Faults.cut_host,
+    Faults.reboot_in_cut,
+    Faults.reboot_most_hosts,
     Faults.fail_disk,
     Faults.lose_disk,
     Faults.lose_disk_in_isolation,

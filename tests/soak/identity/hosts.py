@@ -72,6 +72,8 @@ class Host:
     def record_purge(self, time, is_certain):
         """Record the start of an empty disk under a removed name, which hides that name's earlier rows."""
         self.cluster.add_entry("purges", name=self.name, history=self.history, time=time, is_certain=is_certain)
+        # A backup of the removed server would bring its rows back.
+        self.cluster.backups[self.name].clear()
 
     def replace_disk(self, backup, is_isolated=False):
         self.node.kill()
