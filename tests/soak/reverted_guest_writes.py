@@ -12,9 +12,8 @@ an undrain, the other instances are still routed. One that has started at a new 
 import sys
 import time
 
-from guest import Guest
-
 from bridged_network import BridgedFleet
+from guest import Guest
 from harness import IS_CONTROL, make_upsert, report_result, wait_until
 from inspection import get_answers
 

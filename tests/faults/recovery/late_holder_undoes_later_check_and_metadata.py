@@ -10,9 +10,9 @@ With --lease the later write has a lease of 15 s, and with --metadata it has ano
 --control leaves out the jobs and the clock's step, so the later write has the higher version.
 """
 
-# case: open-strict K601
-# case: open-strict K601 -- --lease
-# case: open-strict K601 -- --metadata
+# case: fixed K601
+# case: fixed K601 -- --lease
+# case: fixed K601 -- --metadata
 
 import socket
 import sys

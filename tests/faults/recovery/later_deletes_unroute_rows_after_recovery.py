@@ -10,7 +10,7 @@ Got: they become conflicts on every server, with fresh empty answers, once the f
 --control loses an upsert instead of the delete.
 """
 
-# case: open-strict K600
+# case: fixed K600
 
 import time
 

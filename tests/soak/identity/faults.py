@@ -12,6 +12,8 @@ from harness import wait_until
 from inspection import is_dead
 from polling import is_true_within
 
+CLOCK_OFFSETS_S = [0, 0, 0, -86400, 86400]
+
 
 class Faults:
     """`peers` are hosts that no other fault of the episode affects."""
@@ -35,6 +37,7 @@ class Faults:
 
     def lose_memory(self, options=("nothing", "table", "boot")):
         loss = self.choose_option("loses", options)
+        self.host.clock_offset_s = self.choose_option("clock offset", CLOCK_OFFSETS_S)
         {"nothing": self.host.node.kill, "table": self.host.delete_table, "boot": self.host.reboot}[loss]()
 
     def start_host(self):
@@ -179,6 +182,7 @@ class Faults:
 
     def create_namesake(self, backup):
         namesake = Host(self.cluster, self.host.name, self.host.node.region)
+        namesake.clock_offset_s = self.choose_option("namesake's clock offset", CLOCK_OFFSETS_S)
         namesake.expected_rows = dict(self.host.expected_rows)
         namesake.node.data_directory.mkdir()
         replace_directory(namesake.node.data_directory, backup)

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 
 from disks import create_backup, mount_tmpfs, replace_directory
 from harness import GOSSIP_PORT, Fleet, run_nft, wait_until
+from lifecycle import make_clock_prefix
 
 get_time = time.monotonic
 
@@ -25,7 +26,7 @@ class Host:
         # Held during each write, so that a write is recorded with the history and boot that received it.
         self.write_lock = threading.Lock()
         self.boot = self.history = None
-        self.is_retired = False
+        self.is_retired, self.clock_offset_s = False, 0
         self.expected_rows = {}
         self.watched_rows = None
         self.reboot()
@@ -33,6 +34,7 @@ class Host:
 
     def start(self, bootstrap=False):
         seeds = [host.node for host in self.cluster.hosts if host.name != self.name]
+        self.node.command_prefix = self.boot_prefix + make_clock_prefix(self.clock_offset_s)
         self.node.start([] if bootstrap else seeds, bootstrap)
 
     def accepts_writes(self):
@@ -51,7 +53,7 @@ class Host:
         # The harness names the file of the boot ID after the node.
         self.node.name = self.label
         self.node.simulate_reboot()
-        self.node.name = self.name
+        self.node.name, self.boot_prefix = self.name, self.node.command_prefix
         with self.write_lock:
             self.boot = next(self.cluster.ids)
         if self in self.cluster.hosts:
