@@ -132,6 +132,7 @@ impl From<MemberFields> for StoredMember {
         let record = LinkRecord {
             node,
             region,
+            region_distance: Default::default(),
             address,
             incarnation,
             boot_id,

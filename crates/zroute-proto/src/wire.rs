@@ -71,6 +71,21 @@ pub struct RecordLink {
     pub is_selected: bool,
 }
 
+/// How far a node is from its nearest neighbor with the same region name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegionDistance {
+    /// It has had no such neighbor for long enough.
+    #[default]
+    Unmeasured,
+    /// They are in the same location.
+    Near,
+    /// It is alone in its location, so its region name is probably wrong.
+    Far {
+        /// The round-trip time.
+        rtt_ms: u16,
+    },
+}
+
 /// The sequence of a restored member's link record. It lists no links, and any record of the member itself replaces it.
 pub(crate) const RESTORED_SEQUENCE: u64 = 0;
 
@@ -81,6 +96,8 @@ pub struct LinkRecord {
     pub node: String,
     /// Region name.
     pub region: String,
+    /// Whether the node is where the region's other members are.
+    pub region_distance: RegionDistance,
     /// Address for peers.
     pub address: SocketAddr,
     /// Identifies the process. A later start has a higher value, unless the clock stepped.

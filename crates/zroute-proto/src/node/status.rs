@@ -13,7 +13,7 @@ use crate::data::label::NodeId;
 use crate::data::pinned_rows::{PinExpired, PinnedRows};
 use crate::data::version_set::VersionSet;
 use crate::replicas::{OwnerState, UnroutableReason};
-use crate::wire::{Phase, RecordLink};
+use crate::wire::{Phase, RecordLink, RegionDistance};
 
 /// A summary of a node's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +73,8 @@ pub struct MemberView<'a> {
     pub node: &'a str,
     /// Region name.
     pub region: &'a str,
+    /// Whether it is where the other members of its region are.
+    pub region_distance: RegionDistance,
     /// Address for peers.
     pub address: SocketAddr,
     /// Whether a path of links leads to it.
@@ -255,6 +257,7 @@ impl Node {
             index: member.index,
             node: &record.node,
             region: &record.region,
+            region_distance: record.region_distance,
             address: record.address,
             is_alive: member.is_alive(),
             lag: self.detector.get_lag(self.env.now, member.index),

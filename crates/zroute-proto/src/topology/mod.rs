@@ -8,6 +8,7 @@ mod next_hop;
 mod peering;
 mod record_pacing;
 mod records;
+mod region_distance;
 mod regions;
 mod relay_tree;
 mod removals;
@@ -100,6 +101,7 @@ impl Topology {
         let record = LinkRecord {
             node: env.config.node.clone(),
             region: env.config.region.clone(),
+            region_distance: Default::default(),
             address: env.config.advertise_address,
             incarnation: env.incarnation,
             boot_id,
@@ -246,7 +248,7 @@ impl Topology {
         let is_quiet = env.now > updated_at + self.get_update_interval(2 * backoff + 1);
         self.topology_backoff = (if is_quiet { 1 } else { MAX_TOPOLOGY_BACKOFF.min(backoff + 1) }, env.now);
         self.graph.rebuild(&self.members, env.own_index, self.regions.len());
-        env.timers.schedule(Timer::Topology, self.regions.update_rtts(env.now, &self.graph));
+        env.timers.schedule(Timer::Topology, self.regions.update_rtts(env.now, &self.graph, &self.members));
         self.own_record.pacing.observe_joiners(self.graph.joining_count);
         if self.peering.is_hub {
             self.regions.update_lead_times(&self.graph);

@@ -131,6 +131,7 @@ struct Selection {
 
 impl Topology {
     pub(crate) fn update_peering(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Option<RelayAdded> {
+        self.publish_region_distance(cx);
         self.expire_dials(cx);
         self.dial_contacts(cx, network);
         self.peering.has_had_peers |= self.graph.count_reachable() > 1;

@@ -180,10 +180,10 @@ impl Topology {
             })
             .collect();
         let (member_count, bypasses_rate_limit) = (self.members.len(), self.has_unpublished_path(cx, is_routable));
-        let overdue_at = self.find_overdue_time(cx);
+        let (overdue_at, region_distance) = (self.find_overdue_time(cx), self.measure_region_distance(cx));
         let member = &mut self.members[cx.env.own_index];
         let OwnRecordState { is_outdated, pacing, .. } = &mut self.own_record;
-        if !*is_outdated && links == member.record.links {
+        if !*is_outdated && links == member.record.links && region_distance == member.record.region_distance {
             pacing.clear_change(None);
             return None;
         }
@@ -200,7 +200,8 @@ impl Topology {
         self.own_record.is_outdated = false;
         let sequence = member.record.sequence + 1;
         let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
-        let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
+        let record =
+            LinkRecord { links, region_distance, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);
@@ -239,6 +240,7 @@ impl Topology {
         let is_remote_report = !self.is_hub()
             && self.members[index].region != self.members[env.own_index].region
             && entry.death.is_none()
+            && record.region_distance == previous.region_distance
             && (record.incarnation, record.is_established) == (previous.incarnation, previous.is_established);
         if !(is_remote_report && self.graph.update_edges(&self.members, index, &record.links)) {
             self.graph.invalidate_record(index);

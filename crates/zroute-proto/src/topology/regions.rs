@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use zroute_table::RegionIndex;
 
-use super::graph::Graph;
+use super::graph::{Graph, Vertex};
+use super::link_map::LinkMap;
+use crate::data::label::NodeId;
 use crate::timers::{NEVER, Time, millis};
+use crate::wire::RegionDistance;
 
 /// A region moves ahead of another only if it is nearer by more than this.
 const RTT_HYSTERESIS_MS: u16 = 2;
@@ -20,7 +23,7 @@ const OUTLIER_DIVISOR: usize = 50;
 struct Region {
     name: String,
     rtt_ms: Option<u16>,
-    /// When the last direct link was withdrawn.
+    /// When the last credible link was withdrawn.
     unlinked_at: Option<Time>,
     /// How much sooner an item from this region arrives here than one that crosses the fleet's diameter.
     lead_time: Duration,
@@ -32,6 +35,34 @@ pub(crate) struct Regions {
     regions: Vec<Region>,
     /// Nearest first. The first is this node's own region.
     order: Vec<RegionIndex>,
+}
+
+/// Where a region's reachable members are, by their [`RegionDistance`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Location {
+    /// Some are near each other, and the region is there. The others may be anywhere.
+    Shared,
+    /// It has at most one member.
+    Single,
+    /// No two are near each other, so any of them may have the wrong region name.
+    Disputed,
+}
+
+/// The RTTs of the links from this node's region to one other, in milliseconds.
+#[derive(Clone, Debug, Default)]
+struct RttSamples {
+    /// Those of the links that have no end outside the shared location of its region.
+    credible: Vec<u16>,
+    others: Vec<u16>,
+}
+
+impl RttSamples {
+    /// Returns the lowest credible RTT. In a dispute it is the value within their range that is closest to `previous_ms`,
+    /// so that one server changes nothing.
+    fn select_rtt(&self, previous_ms: Option<u16>, is_disputed: bool) -> Option<u16> {
+        let (lowest, highest) = (*self.credible.iter().min()?, *self.credible.iter().max()?);
+        Some(previous_ms.filter(|_| is_disputed).map_or(lowest, |previous_ms| previous_ms.clamp(lowest, highest)))
+    }
 }
 
 /// Returns the longest RTT between two regions in milliseconds, without the outliers at either end.
@@ -98,29 +129,40 @@ impl Regions {
     }
 
     /// Takes the RTTs from the link records of this node's region. Returns when one of them expires.
-    pub(super) fn update_rtts(&mut self, now: Time, graph: &Graph) -> Time {
+    pub(super) fn update_rtts(&mut self, now: Time, graph: &Graph, members: &LinkMap) -> Time {
+        let is_near =
+            |id: &NodeId| members.get(*id).is_some_and(|member| member.record.region_distance == RegionDistance::Near);
+        let locations = Vec::from_iter(graph.ranked_members.iter().map(|ids| match ids.len() {
+            0 | 1 => Location::Single,
+            _ if ids.iter().any(is_near) => Location::Shared,
+            _ => Location::Disputed,
+        }));
+        let is_credible =
+            |vertex: &Vertex| locations[usize::from(vertex.region.0)] != Location::Shared || is_near(&vertex.id);
         let own_region = self.get_own_index();
-        let mut measured_rtts = vec![None::<u16>; self.regions.len()];
+        let mut samples = vec![RttSamples::default(); self.regions.len()];
         for (_, vertex) in graph.iter_vertices().filter(|(_, vertex)| vertex.region == own_region) {
             for edge in graph.get_edges(vertex) {
-                let rtt_ms = &mut measured_rtts[usize::from(graph.get_vertex(edge.target).region.0)];
-                *rtt_ms = Some(rtt_ms.map_or(edge.rtt_ms, |rtt_ms| rtt_ms.min(edge.rtt_ms)));
+                let target = graph.get_vertex(edge.target);
+                if target.region != own_region {
+                    let RttSamples { credible, others } = &mut samples[usize::from(target.region.0)];
+                    if is_credible(vertex) && is_credible(target) { credible } else { others }.push(edge.rtt_ms);
+                }
             }
         }
-        measured_rtts[usize::from(own_region.0)] = Some(0);
+        samples[usize::from(own_region.0)].credible.push(0);
         let mut deadline = NEVER;
-        for ((region, measured_rtt), reachable_ids) in
-            self.regions.iter_mut().zip(measured_rtts).zip(&graph.ranked_members)
-        {
+        for (index, (region, samples)) in self.regions.iter_mut().zip(samples).enumerate() {
+            let is_disputed = [index, own_region.0.into()].iter().any(|index| locations[*index] == Location::Disputed);
             let expires_at = *region.unlinked_at.get_or_insert(now) + RTT_HOLD_TIME;
-            if measured_rtt.is_some() {
-                (region.rtt_ms, region.unlinked_at) = (measured_rtt, None);
-            } else if reachable_ids.is_empty() {
+            if let Some(rtt_ms) = samples.select_rtt(region.rtt_ms, is_disputed) {
+                (region.rtt_ms, region.unlinked_at) = (Some(rtt_ms), None);
+            } else if graph.ranked_members[index].is_empty() {
                 // The region has at most last known routes, and its last RTT orders those.
                 region.unlinked_at = None;
-            } else if expires_at <= now {
-                region.rtt_ms = None;
-            } else if region.rtt_ms.is_some() {
+            } else if expires_at <= now || region.rtt_ms.is_none() {
+                region.rtt_ms = samples.others.into_iter().min();
+            } else {
                 deadline = deadline.min(expires_at);
             }
         }

@@ -52,6 +52,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
     let record = LinkRecord {
         node: node.into(),
         region,
+        region_distance: Default::default(),
         address,
         incarnation: 1,
         boot_id: 0,

@@ -179,6 +179,11 @@ impl<'a> Generator<'a> {
         let record = LinkRecord {
             node: node.into(),
             region: if self.draw_is_invalid() { self.choose(&["nrt", "ams", "all"]) } else { get_region(node) }.into(),
+            region_distance: self.choose(&[
+                RegionDistance::Unmeasured,
+                RegionDistance::Near,
+                RegionDistance::Far { rtt_ms: 220 },
+            ]),
             address: get_address(node),
             incarnation: self.draw_number(),
             sequence: self.draw_number(),

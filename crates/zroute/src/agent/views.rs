@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
-use zroute_proto::wire::MuteState;
+use zroute_proto::wire::{MuteState, RegionDistance};
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
 
 use super::member_log::format_names;
@@ -133,6 +133,7 @@ impl Driver {
         }
         warnings.extend(self.describe_incomplete_table(&status).filter(|_| is_ready));
         warnings.extend(describe_dead_majority(&status).filter(|_| is_ready));
+        warnings.extend(self.describe_misplaced_members());
         let muted_members = self.node.iter_members().filter(|member| get_verdict(member) == Verdict::Muted);
         let muted_nodes = format_names(muted_members.map(|member| member.node).collect());
         if !muted_nodes.is_empty() {
@@ -161,6 +162,21 @@ impl Driver {
             uptime_seconds: self.get_time().as_secs(),
             ..self.agent.constant_status.clone()
         }
+    }
+
+    /// Names the live servers that are far from all their neighbors in their region, if the fleet has regions to order.
+    fn describe_misplaced_members(&self) -> Option<String> {
+        self.node.get_region_order().nth(1)?;
+        let describe_member = |member: MemberView<'_>| match member.region_distance {
+            RegionDistance::Far { rtt_ms } if member.is_alive => {
+                Some(format!("{} ({rtt_ms} ms from {})", member.node, member.region))
+            }
+            _ => None,
+        };
+        let descriptions = Vec::from_iter(self.node.iter_members().filter_map(describe_member));
+        let names = format_names(descriptions.iter().map(String::as_str).collect());
+        (!names.is_empty())
+            .then(|| format!("these servers are far from the others of their region, so check their `region`: {names}"))
     }
 
     /// Returns why apps without a route get a stale answer, if they do.
@@ -286,13 +302,15 @@ impl Driver {
     }
 
     pub(crate) fn list_regions(&self) -> Vec<Region> {
+        /// Whether an end of a link is far from its region, and the link's RTT in milliseconds.
+        type LinkRank = (bool, u16);
         #[derive(Default)]
         struct Totals<'a> {
             alive_count: u64,
             dead_count: u64,
             row_count: u64,
-            /// The number of links to each other region, and their lowest RTT in milliseconds.
-            links: BTreeMap<&'a str, (u64, Option<u16>)>,
+            /// The number of links to each other region, and the RTT of the best.
+            links: BTreeMap<&'a str, (u64, Option<LinkRank>)>,
         }
         let mut totals_by_region = HashMap::<&str, Totals<'_>>::new();
         for member in self.node.iter_members() {
@@ -306,14 +324,17 @@ impl Driver {
                 {
                     let (link_count, lowest_rtt) = totals.links.entry(peer.region).or_default();
                     *link_count += 1;
-                    *lowest_rtt = lowest_rtt.iter().copied().chain((link.rtt_ms > 0).then_some(link.rtt_ms)).min();
+                    let is_far =
+                        [&member, &peer].iter().any(|end| matches!(end.region_distance, RegionDistance::Far { .. }));
+                    *lowest_rtt =
+                        lowest_rtt.iter().copied().chain((link.rtt_ms > 0).then_some((is_far, link.rtt_ms))).min();
                 }
             }
         }
-        let convert_link = |(region, (link_count, rtt)): (&str, (u64, Option<u16>))| RegionLink {
+        let convert_link = |(region, (link_count, rtt)): (&str, (u64, Option<LinkRank>))| RegionLink {
             region: region.to_owned(),
             link_count,
-            rtt_ms: rtt.map(f64::from),
+            rtt_ms: rtt.map(|(_, rtt_ms)| rtt_ms.into()),
         };
         let regions = self.node.get_region_order().filter_map(|(region, _)| {
             let Totals { alive_count, dead_count, row_count, links } = totals_by_region.remove(region)?;

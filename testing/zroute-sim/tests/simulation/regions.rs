@@ -1,9 +1,12 @@
 //! Changes of a server's region, and the order of the regions.
 
+use zroute_proto::wire::RegionDistance;
 use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
 use zroute_table::State;
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_scenario, seconds};
+use crate::support::{
+    Scenario, THREE_REGIONS, TestResult, assert_no_flaps, run_configured_scenario, run_scenario, seconds,
+};
 
 const OWNER: HostIndex = 5;
 
@@ -106,4 +109,76 @@ fn node_that_hears_no_peer_keeps_the_order_of_the_regions() -> TestResult {
         }
         Ok(())
     })
+}
+
+fn list_region_names(simulation: &Simulation, host: HostIndex) -> Vec<String> {
+    simulation.get_node(host).unwrap().table().iter_regions().map(|(_, name)| name.to_owned()).collect()
+}
+
+/// Restarts `host` under `region`, and asserts that no other node changes its order of regions.
+fn mislabel_host(simulation: &mut Simulation, host: HostIndex, region: &'static str) -> TestResult {
+    simulation.run_for(seconds(10.0))?;
+    let others = simulation.get_topology().get_other_hosts(&[host]);
+    let list_orders =
+        |simulation: &Simulation| Vec::from_iter(others.iter().map(|&other| list_region_names(simulation, other)));
+    let expected = list_orders(simulation);
+    simulation.apply_action(Action::SetRegion(host, region))?;
+    simulation.restart_agent(host, DiskState::Current)?;
+    for _ in 0..400 {
+        simulation.run_for(seconds(0.05))?;
+        assert_eq!(list_orders(simulation), expected, "with n{host} in {region}");
+    }
+    Ok(())
+}
+
+fn list_far_hosts(simulation: &Simulation, observer: HostIndex) -> Vec<HostIndex> {
+    let is_far = |host: &HostIndex| {
+        matches!(simulation.find_member(observer, *host).unwrap().region_distance, RegionDistance::Far { .. })
+    };
+    simulation.list_hosts().into_iter().filter(is_far).collect()
+}
+
+#[test]
+fn no_server_changes_the_order_of_the_regions_by_a_wrong_region_name() -> TestResult {
+    // Every host is tried, so the server has each rank in its new region.
+    for (hosts, region) in [(0..4, "ams"), (4..7, "nrt"), (7..10, "syd")] {
+        for host in hosts {
+            run_configured_scenario(
+                THREE_REGIONS,
+                1,
+                |_| {},
+                |simulation| {
+                    mislabel_host(simulation, host, region)?;
+                    let observer = (host + 1) % 10;
+                    assert_eq!(list_far_hosts(simulation, observer), [host]);
+                    let expected = list_region_names(simulation, observer);
+                    simulation.restart_agent(observer, DiskState::Empty)?;
+                    simulation.run_until_converged()?;
+                    assert_eq!(list_region_names(simulation, observer), expected, "after a start without a table");
+                    Ok(())
+                },
+            )?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn wrong_region_name_changes_no_order_if_that_region_has_only_one_other_server() -> TestResult {
+    for host in 0..4 {
+        run_configured_scenario(
+            &[("nrt", 4), ("syd", 2), ("ams", 1)],
+            1,
+            |_| {},
+            |simulation| {
+                mislabel_host(simulation, host, "ams")?;
+                assert_eq!(list_far_hosts(simulation, 4), [host, 6]);
+                simulation.apply_action(Action::SetRegion(host, "nrt"))?;
+                simulation.restart_agent(host, DiskState::Current)?;
+                simulation.wait_until(seconds(20.0), |simulation| list_far_hosts(simulation, 4).is_empty())?;
+                Ok(())
+            },
+        )?;
+    }
+    Ok(())
 }

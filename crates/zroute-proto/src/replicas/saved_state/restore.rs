@@ -239,6 +239,7 @@ impl ReplicaStore {
             superseded_incarnation: None,
             node,
             region: region_name,
+            region_distance: Default::default(),
             address: state.address,
             incarnation: 0,
             boot_id: replica.epoch.boot_id,
