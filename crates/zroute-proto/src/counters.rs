@@ -52,6 +52,7 @@ define_counters! {
     assembled_transactions: "Transactions that were received in parts",
     dropped_bulk_transactions: "Transactions and parts that did not fit in a slow neighbor's queue",
     requested_bulk_items: "Transactions and parts requested over a backup path",
+    skipped_inputs: "Inputs of kinds that only a later release knows",
     rejected_inputs: "Inputs from peers that were quarantined or deferred",
     digest_mismatches: "Owners found with equal versions and unequal rows",
     member_deaths: "Members that were declared dead",

@@ -70,6 +70,19 @@ pub(crate) fn encode_into(output: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 
 /// Decodes a value that spans all of `bytes`.
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, InputError> {
+    match take_value(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(RejectionReason::Malformed.with_detail(format!("{} trailing bytes", rest.len()))),
+    }
+}
+
+/// Decodes the value at the start of `bytes`, and skips the fields that a later release may have appended.
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, InputError> {
+    take_value(bytes).map(|(value, _)| value)
+}
+
+/// Returns the value at the start of `bytes`, and the bytes after it.
+fn take_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), InputError> {
     let mut deserializer = postcard::Deserializer::from_flavor(BoundedInput { rest: bytes, structure_bytes: 0 });
     let result = T::deserialize(&mut deserializer);
     let BoundedInput { rest, structure_bytes } = deserializer.finalize()?;
@@ -77,10 +90,7 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Input
         let detail = format!("the lists and numbers of a message exceed {MAX_STRUCTURE_BYTES} bytes");
         return Err(RejectionReason::TooLarge.with_detail(detail));
     }
-    match (result?, rest.len()) {
-        (value, 0) => Ok(value),
-        (_, length) => Err(RejectionReason::Malformed.with_detail(format!("{length} trailing bytes"))),
-    }
+    Ok((result?, rest))
 }
 
 /// Serializes a slice with one copy. Serde's default encodes it one element at a time, to the same bytes.

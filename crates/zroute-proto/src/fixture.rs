@@ -69,6 +69,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
     let record = LinkRecord {
         node: node.into(),
         region: region.into(),
+        unknown_fields: Default::default(),
         region_distance: Default::default(),
         address: create_address(2),
         incarnation: 1,

@@ -64,6 +64,6 @@ pub use writer::{CheckTask, CheckUpdate, HealthAges};
 pub use storage::Usage;
 pub use stored_member::StoredMember;
 pub use timers::Time;
-pub use wire::{PROTOCOL_VERSION, Phase, SurveyReport};
+pub use wire::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Phase, SurveyReport};
 use zroute_network as network;
 pub use zroute_network::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, Network};

@@ -132,6 +132,7 @@ impl From<MemberFields> for StoredMember {
         let record = LinkRecord {
             node,
             region,
+            unknown_fields: Default::default(),
             region_distance: Default::default(),
             address,
             incarnation,

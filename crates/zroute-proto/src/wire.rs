@@ -1,8 +1,10 @@
 //! Everything that peers exchange, and its encoding.
 //!
 //! Values are postcard-encoded, so the order of fields and variants is part of [`PROTOCOL_VERSION`].
+//! The README's "Changing the wire format" says what a release may add without raising it.
 
 mod datagram;
+mod extension;
 mod fetch;
 mod heartbeat;
 mod mutes;
@@ -19,6 +21,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHello, split_items};
+pub(crate) use self::extension::decode_item_origin;
+pub use self::extension::{FIRST_UNKNOWN_KIND, UnknownFields};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 pub use self::mutes::MuteState;
@@ -27,6 +31,7 @@ pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
 pub use self::propagation::{PropagationAnswer, PropagationQuery};
+pub(crate) use self::validation::MAX_NOTICE_BYTES;
 use crate::data::compression::{append_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
@@ -36,12 +41,14 @@ use crate::data::snapshot::{Epoch, Snapshot};
 use crate::data::version_set::{Coverage, VersionSet};
 pub use crate::data::withdrawals::WithdrawnRows;
 pub use crate::data::write_mark::WriteMark;
-use crate::encoding::{append_checksum, decode, encode_into, verify_checksum};
+use crate::encoding::{append_checksum, decode_prefix, encode_into, verify_checksum};
 use crate::network::Channel;
 use crate::rejection::{InputError, contain_panic};
 
 /// Version of the wire format and of the validation rules. The transport negotiates it.
 pub const PROTOCOL_VERSION: u16 = 4;
+/// The oldest version that this release also speaks. A release that raises [`PROTOCOL_VERSION`] keeps the previous one.
+pub const MIN_PROTOCOL_VERSION: u16 = 4;
 /// First byte of a flooded item that is a [`Notice`].
 pub const NOTICE_KIND: u8 = 1;
 /// The byte before a live item that the receiver's region should flood as its own.
@@ -98,6 +105,8 @@ pub struct LinkRecord {
     pub region: String,
     /// Whether the node is where the region's other members are.
     pub region_distance: RegionDistance,
+    /// What later releases say of the node.
+    pub unknown_fields: UnknownFields,
     /// Address for peers.
     pub address: SocketAddr,
     /// Identifies the process. A later start has a higher value, unless the clock stepped.
@@ -162,7 +171,7 @@ pub struct StoredFleet {
     pub peer_sequence: u64,
 }
 
-/// A flooded item other than a transaction.
+/// A flooded item other than a transaction. Each variant starts with the id of the member that it comes from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
     /// A change of the link map.
@@ -190,6 +199,9 @@ pub enum Notice {
         /// Time that a replica waits for them before it fetches them.
         delay_ms: u32,
     },
+    /// A variant or a kind of item of a later release. It is flooded on unread.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A summary of what one node holds of one owner.
@@ -261,6 +273,8 @@ pub struct SurveyReport {
 /// The content of a [`Routed`] message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
+    /// The kind and the encoding of a payload that a later release has added. Nodes relay it unread.
+    Extension(u32, Bytes),
     /// Asks owners for their heads. The value is a nonce.
     HeadQuery(u64),
     /// The nonce of the query, and the answer.
@@ -382,6 +396,9 @@ pub enum Message {
     RepliesConsumed(u64),
     /// Queries on their way from owners that wait for a write, and answers on their way back.
     Propagation(Vec<PropagationQuery>, Vec<PropagationAnswer>),
+    /// A variant of a later release. It is skipped.
+    #[serde(other)]
+    Unknown,
 }
 
 impl Notice {
@@ -397,7 +414,10 @@ impl Notice {
 
     /// Verifies the checksum and decodes.
     pub fn decode(bytes: &[u8]) -> Result<Self, InputError> {
-        contain_panic(|| decode(validation::strip_notice_kind(verify_checksum(bytes)?)?))
+        contain_panic(|| match verify_checksum(bytes)? {
+            [FIRST_UNKNOWN_KIND..=u8::MAX, ..] => Ok(Self::Unknown),
+            item => decode_prefix(validation::strip_notice_kind(item)?),
+        })
     }
 }
 
@@ -411,7 +431,7 @@ impl Message {
     pub fn decode(bytes: &Bytes, channel: Channel) -> Result<Self, InputError> {
         contain_panic(|| {
             let block = bytes.slice(..verify_checksum(bytes)?.len());
-            let message: Self = decode(&read_block(&block, channel.get_max_message_bytes())?)?;
+            let message: Self = decode_prefix(&read_block(&block, channel.get_max_message_bytes())?)?;
             message.validate().map(|()| message)
         })
     }

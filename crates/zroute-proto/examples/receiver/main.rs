@@ -72,6 +72,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
     let record = LinkRecord {
         node: format_node(owner),
         region: format_region(owner),
+        unknown_fields: Default::default(),
         region_distance: Default::default(),
         address: ([127, 0, 0, 1], 2 + owner as u16).into(),
         incarnation: 1,

@@ -16,7 +16,7 @@ use crate::link::{Direction, Link, get_flush_timer};
 use crate::network::ConnectionId;
 use crate::state::{Class, Priority};
 use crate::timers::{Timer, millis};
-use crate::wire::{ADOPTED_KIND, NOTICE_KIND, Notice};
+use crate::wire::{ADOPTED_KIND, FIRST_UNKNOWN_KIND, NOTICE_KIND, Notice};
 
 /// Returns whether standby links carry `item`. Link records stay off them, since an outage causes a burst of those.
 pub(super) fn is_for_standby(item: &[u8]) -> bool {
@@ -37,7 +37,7 @@ impl Flooder {
         self.seen.insert(now, &adoption_id.to_le_bytes());
         let priority = match SealedTransaction::decode(item.clone()).map(SealedTransaction::validate) {
             Ok(Ok(transaction)) => Priority::from_transaction(&transaction),
-            Err(_) if item.first() == Some(&NOTICE_KIND) => Priority::Notice,
+            Err(_) if matches!(item.first(), Some(&(NOTICE_KIND | FIRST_UNKNOWN_KIND..))) => Priority::Notice,
             _ => return,
         };
         let (mut path, prefixed) = (Path::new(cx, Class::Live, None, Some(source)), add_adoption_prefix(item));

@@ -18,8 +18,8 @@ use crate::state::{Class, Priority};
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
-    ADOPTED_KIND, Datagram, Differences, Head, Hello, Message, Notice, OwnerHead, PACK_KIND, Payload, Phase, Routed,
-    split_items, unpack_items,
+    ADOPTED_KIND, Datagram, Differences, Head, Hello, MAX_NOTICE_BYTES, Message, Notice, OwnerHead, PACK_KIND, Payload,
+    Phase, Routed, decode_item_origin, split_items, unpack_items,
 };
 
 /// Longest time that an owner's notice can postpone a fetch.
@@ -67,6 +67,7 @@ impl Node {
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
             Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
             Ok(Datagram::Congestion(report)) => self.links.handle_congestion(&mut self.env, connection, report),
+            Ok(Datagram::Unknown) => self.env.counters.skipped_inputs += 1,
             Err(error) => self.links.reject_from_link(&mut self.env, connection, error, datagram),
         }
         self.dispatch_events();
@@ -210,6 +211,15 @@ impl Node {
                 }
                 owner
             }
+            Notice::Unknown => {
+                self.env.counters.skipped_inputs += 1;
+                if item.len() > MAX_NOTICE_BYTES {
+                    return Ok(());
+                }
+                let origin = decode_item_origin(item)?;
+                self.topology.admit_notice(self.env.now, origin, item.len())?;
+                origin
+            }
         };
         let origin = self.topology.get_index(origin);
         self.with_flooder(|flooder, cx| {
@@ -302,6 +312,7 @@ impl Node {
             Message::Propagation(queries, answers) => {
                 self.with_propagation(|propagation, cx| propagation.handle_message(cx, connection, queries, &answers))
             }
+            Message::Unknown => self.env.counters.skipped_inputs += 1,
             Message::MessageRejected => self.repeat_requests(connection),
         }
     }
@@ -348,6 +359,7 @@ impl Node {
 
     fn dispatch_payload(&mut self, source: NodeId, payload: Payload) {
         match payload {
+            Payload::Extension(..) => self.env.counters.skipped_inputs += 1,
             Payload::HeadQuery(nonce) => {
                 if let Some(head) = self.get_own_head() {
                     self.with_sync(|sync, cx| sync.send_routed(cx, &[source], Payload::HeadAnswer(nonce, head)));

@@ -118,7 +118,7 @@ impl Synchronizer {
             Payload::SnapshotPage(page) => get_local_index(page.snapshot.owner)
                 .filter(|index| *index != cx.env.own_index)
                 .map_or_else(copy_work, |index| cx.replicas.estimate_scan_work(index)),
-            Payload::SurveyQuery(..) => copy_work(),
+            Payload::SurveyQuery(..) | Payload::Extension(..) => copy_work(),
             _ => 0,
         }
     }

@@ -101,6 +101,7 @@ impl Topology {
         let record = LinkRecord {
             node: env.config.node.clone(),
             region: env.config.region.clone(),
+            unknown_fields: Default::default(),
             region_distance: Default::default(),
             address: env.config.advertise_address,
             incarnation: env.incarnation,

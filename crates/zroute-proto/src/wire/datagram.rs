@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::HeartbeatPacket;
 use crate::data::label::NodeId;
 use crate::data::version_set::VersionSet;
-use crate::encoding::{CHECKSUM_BYTES, append_checksum, decode, encode_into, serialize_bytes, verify_checksum};
+use crate::encoding::{CHECKSUM_BYTES, append_checksum, decode_prefix, encode_into, serialize_bytes, verify_checksum};
 use crate::network::MAX_DATAGRAM_BYTES;
 use crate::rejection::{InputError, contain_panic};
 
@@ -40,6 +40,9 @@ pub enum Datagram<'a> {
     Heartbeats(#[serde(borrow)] HeartbeatPacket<'a>),
     /// `Data` queues on the path or in the sender's socket. It is repeated while that lasts.
     Congestion(Congestion),
+    /// A variant of a later release. It is skipped.
+    #[serde(other)]
+    Unknown,
 }
 
 /// A receiver's report on one link's live class.
@@ -141,14 +144,7 @@ impl<'a> Datagram<'a> {
 
     /// Verifies the checksum and decodes.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, InputError> {
-        contain_panic(|| {
-            let content = verify_checksum(bytes)?;
-            // `decode` rejects trailing bytes, which only a padded hello may have.
-            decode(content).or_else(|error| {
-                let padded = postcard::from_bytes(content).ok().filter(Self::is_padded);
-                padded.filter(|_| bytes.len() == MAX_DATAGRAM_BYTES).ok_or(error)
-            })
-        })
+        contain_panic(|| decode_prefix(verify_checksum(bytes)?))
     }
 }
 

@@ -8,7 +8,7 @@ use crate::limits::VERSION_LIMIT;
 use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.
-const MAX_NOTICE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_NOTICE_BYTES: usize = 64 << 10;
 /// An owner closes its oldest gaps at each epoch, so its own version set stays well below this.
 const MAX_OWNER_HEAD_RANGES: usize = 256;
 /// A node keeps a survey's heads until it answers. This allows 64 ranges for each owner.
@@ -26,7 +26,7 @@ fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), InputErr
 pub(super) fn strip_notice_kind(item: &[u8]) -> Result<&[u8], InputError> {
     check_limit("bytes in a notice", item.len(), MAX_NOTICE_BYTES)?;
     item.strip_prefix(&[NOTICE_KIND])
-        .ok_or_else(|| RejectionReason::Malformed.with_detail("an item has an unknown kind"))
+        .ok_or_else(|| RejectionReason::Malformed.with_detail("an item has a kind that is invalid here"))
 }
 
 impl OwnerHead {
@@ -43,11 +43,16 @@ impl Routed {
     fn validate(&self) -> Result<(), InputError> {
         let is_multicast = matches!(
             self.payload,
-            Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..) | Payload::EpochQuery(..)
+            Payload::Extension(..)
+                | Payload::HeadQuery(_)
+                | Payload::HolderQuery(_)
+                | Payload::SurveyQuery(..)
+                | Payload::EpochQuery(..)
         );
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
             Payload::HeadAnswer(_, head) | Payload::Handover(head) => head.validate(),
+            Payload::Extension(_, body) => check_limit("bytes in an extension", body.len(), MAX_NOTICE_BYTES),
             Payload::SnapshotPage(page) => page.validate_sets(),
             Payload::SurveyQuery(_, heads) => {
                 check_limit("heads in a survey", heads.len(), MAX_OWNERS)?;

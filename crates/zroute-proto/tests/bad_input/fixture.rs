@@ -52,6 +52,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
     let record = LinkRecord {
         node: node.into(),
         region,
+        unknown_fields: Default::default(),
         region_distance: Default::default(),
         address,
         incarnation: 1,

@@ -19,7 +19,7 @@ use crate::inputs::{create_snapshot, create_upsert, encode_changes};
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 16;
-pub(crate) const PAYLOAD_KINDS: u8 = 17;
+pub(crate) const PAYLOAD_KINDS: u8 = 18;
 pub(crate) const REPLY_KINDS: u8 = 6;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -179,6 +179,7 @@ impl<'a> Generator<'a> {
         let record = LinkRecord {
             node: node.into(),
             region: if self.draw_is_invalid() { self.choose(&["nrt", "ams", "all"]) } else { get_region(node) }.into(),
+            unknown_fields: UnknownFields(self.draw_list(Self::draw).into()),
             region_distance: self.choose(&[
                 RegionDistance::Unmeasured,
                 RegionDistance::Near,
@@ -350,6 +351,7 @@ impl<'a> Generator<'a> {
         let source = self.draw_id();
         let payload = match kind {
             0 => Payload::HeadQuery(self.draw_number()),
+            17 => Payload::Extension(self.draw(), self.draw_list(Self::draw).into()),
             1 => Payload::HeadAnswer(self.draw_nonce(), self.draw_owner_head()),
             2 => Payload::Ahead(self.draw_coverage()),
             3 => Payload::Quarantined(self.draw_coverage()),

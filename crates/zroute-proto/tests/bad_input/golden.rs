@@ -73,14 +73,12 @@ fn select_longest(encode: impl Fn(&mut Generator<'_>) -> Bytes) -> Bytes {
 fn generator_covers_every_variant() {
     let [datagram, notice, message, payload, reply] =
         [DATAGRAM_KINDS, NOTICE_KINDS, MESSAGE_KINDS, PAYLOAD_KINDS, REPLY_KINDS].map(|kind_count| [kind_count]);
-    let errors = [
-        postcard::from_bytes::<Datagram<'_>>(&datagram).err(),
-        postcard::from_bytes::<Notice>(&notice).err(),
-        postcard::from_bytes::<Message>(&message).err(),
-        postcard::from_bytes::<Payload>(&payload).err(),
-        postcard::from_bytes::<FetchReply>(&reply).err(),
-    ];
-    assert_eq!(errors, [const { Some(postcard::Error::SerdeDeCustom) }; 5], "an enum has a variant beyond its count");
+    // The index after the last known variant is that of `Unknown`.
+    assert_eq!(postcard::to_stdvec(&Datagram::Unknown).unwrap(), datagram);
+    assert_eq!(postcard::to_stdvec(&Notice::Unknown).unwrap(), notice);
+    assert_eq!(postcard::to_stdvec(&Message::Unknown).unwrap(), message);
+    let errors = [postcard::from_bytes::<Payload>(&payload).err(), postcard::from_bytes::<FetchReply>(&reply).err()];
+    assert_eq!(errors, [const { Some(postcard::Error::SerdeDeCustom) }; 2], "an enum has a variant beyond its count");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod generator;
 mod golden;
 mod inputs;
 mod large_writes;
+mod later_release;
 mod log;
 mod pages;
 mod parts;

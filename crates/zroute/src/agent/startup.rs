@@ -17,7 +17,7 @@ use zroute_client::{ApiAddress, Status};
 use zroute_proto::log::{Damage, Replay};
 use zroute_proto::wire::MuteState;
 use zroute_proto::{
-    CheckUpdate, Config, Contacts, HealthAges, Node, PROTOCOL_VERSION, Startup, can_resume_table,
+    CheckUpdate, Config, Contacts, HealthAges, MIN_PROTOCOL_VERSION, Node, PROTOCOL_VERSION, Startup, can_resume_table,
     hide_table_of_earlier_boot, migrate_saved_state,
 };
 use zroute_table::{Writer, read_boot_clock};
@@ -79,6 +79,7 @@ impl PreparedAgent {
             live_transport: settings.live_transport,
             emulation_path: settings.emulation_file.clone(),
             advertise_address: settings.advertise_addr,
+            protocol_versions: MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION,
             ..TransportConfig::new(settings.gossip_addr, keys.clone(), PROTOCOL_VERSION)
         })?;
         let table_path =

@@ -12,13 +12,15 @@ use zroute_statistics::select_quantile;
 use super::driver::Driver;
 use super::propagation::PropagationRecorder;
 use super::{
-    FINE_TIME_STEP, Propagation, REGION_BITS_PER_SECOND, SETTLING_TIME, TIME_STEP, TrafficRate, configure_rank_order,
-    measure_ordered_start, measure_traffic,
+    Propagation, REGION_BITS_PER_SECOND, TIME_STEP, TrafficRate, configure_rank_order, measure_ordered_start,
+    measure_traffic,
 };
 use crate::fleet::Fleet;
 use crate::{FleetOptions, HostIndex, REFERENCE_REGION_COUNT, Random, Time, Topology};
 
 const OWNER_COUNT: usize = 200;
+/// Longer than the start's link records take, which would count as traffic of the first phase.
+const WARM_UP_TIME: Duration = Duration::from_secs(20);
 /// Longer than any wait on a healthy network, and than the owner's first retry.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -119,8 +121,7 @@ pub fn measure_waits(options: &WaitOptions, mut report: impl FnMut(&str)) -> any
     let owners = sample(&mut driver.random, hosts.len(), hosts.len().min(OWNER_COUNT)).into_vec();
     measure_ordered_start(&mut driver, Duration::from_secs(options.start_seconds), hosts)?;
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
-    driver.run_for(SETTLING_TIME)?;
-    driver.fleet.time_step = Some(FINE_TIME_STEP);
+    driver.run_for(WARM_UP_TIME)?;
     report(&format!("{options:?}; all figures are simulated"));
     let mut run_phase = |has_waits| {
         let (propagation, traffic) = measure_phase(&mut driver, options, &owners, has_waits)?;

@@ -239,6 +239,7 @@ impl ReplicaStore {
             superseded_incarnation: None,
             node,
             region: region_name,
+            unknown_fields: Default::default(),
             region_distance: Default::default(),
             address: state.address,
             incarnation: 0,

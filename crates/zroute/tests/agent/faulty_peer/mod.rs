@@ -4,6 +4,7 @@ mod fleet;
 #[allow(dead_code, reason = "the tests of the protocol use the rest")]
 #[path = "../../../../zroute-proto/tests/bad_input/inputs.rs"]
 mod inputs;
+mod later_release;
 mod peer;
 
 use std::fs;
@@ -34,9 +35,10 @@ fn encode_invalid_changes(prefix: &str, change_count: usize) -> Vec<u8> {
     encode_changes(&changes)
 }
 
-fn create_message_with_trailer(trailer: &[u8]) -> Bytes {
-    let encoded = Message::MessageRejected.encode();
-    seal_bytes(&[&encoded[..encoded.len() - 8], trailer].concat())
+/// Returns a message that declares a longer item than `content`, under a good checksum.
+fn create_truncated_message(content: &[u8]) -> Bytes {
+    let encoded = Message::Notice([content, b"x"].concat().into()).encode();
+    seal_bytes(&encoded[..encoded.len() - 9])
 }
 
 async fn write_peer_rows(fleet: &Fleet, ids: Vec<String>, state: State) {
@@ -95,7 +97,7 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let (control, bulk, sync) = (Some(Channel::Control), Some(Channel::Bulk), Some(Channel::Sync));
     let cases = [
         (bulk, Bytes::from_static(b"\0 no checksum"), "bad_checksum", ""),
-        (control, create_message_with_trailer(b"\x1b[2J"), "malformed", "4 trailing bytes"),
+        (control, create_truncated_message(b"\x1b[2J"), "malformed", "end of buffer"),
         (bulk, too_many_changes, "too_large", "250001 changes"),
         (
             bulk,

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use zroute_proto::{
-    ChangeSetBuilder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, Startup, TransactionHeader, Write,
-    WriteId,
+    ChangeSetBuilder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, PROTOCOL_VERSION, Startup,
+    TransactionHeader, Write, WriteId,
 };
 use zroute_table::{State, Writer};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig, TransportEvent};
 
+use super::later_release::ExtendingNetwork;
 use crate::harness::{KEY, wait_until};
 
 pub(super) const NAME: &str = "nrt-9";
@@ -36,11 +37,15 @@ pub(super) struct PeerState {
     /// Returns the next of an endless series of inputs.
     pub(super) create_input: Option<Box<dyn FnMut() -> Input + Send>>,
     pub(super) sent_count: usize,
+    /// The node's datagrams and messages get a field that no agent knows.
+    pub(super) adds_fields: bool,
 }
 
 impl PeerState {
     fn run_iteration(&mut self) {
-        self.node.advance(self.start_time.elapsed(), &mut self.transport);
+        let network: &mut dyn Network =
+            if self.adds_fields { &mut ExtendingNetwork(&mut self.transport) } else { &mut self.transport };
+        self.node.advance(self.start_time.elapsed(), network);
         while let Some(event) = self.node.poll_event() {
             if let Event::WriteLog { .. } = event {
                 self.node.handle_log_result(self.start_time.elapsed(), Ok(()));
@@ -64,6 +69,11 @@ impl PeerState {
         };
         transport.poll(Duration::from_millis(1), &mut handle_event).unwrap();
         connections.retain(|connection| transport.get_remote_address(*connection) == Some(self.target));
+    }
+
+    /// Returns the version that the peer has negotiated with its target.
+    pub(super) fn get_protocol_version(&self) -> Option<u16> {
+        self.transport.get_protocol_version(*self.connections.first()?)
     }
 
     /// Returns whether the input was queued. Of two connections, one is about to close.
@@ -101,9 +111,12 @@ impl FaultyPeer {
         let (sender, commands) = mpsc::channel::<Command>();
         thread::spawn(move || {
             let keys = ClusterKeys::parse(KEY).unwrap();
-            let transport =
-                Transport::bind(TransportConfig::new(([127, 0, 0, 1], 0).into(), keys, zroute_proto::PROTOCOL_VERSION))
-                    .unwrap();
+            // Like a later release, the peer also offers a version that no agent has.
+            let transport = Transport::bind(TransportConfig {
+                protocol_versions: PROTOCOL_VERSION..=PROTOCOL_VERSION + 1,
+                ..TransportConfig::new(([127, 0, 0, 1], 0).into(), keys, PROTOCOL_VERSION)
+            })
+            .unwrap();
             let config = Config { seeds: vec![target], ..Config::new(NAME, "nrt", transport.get_local_address()) };
             let (table, unix_time_us) =
                 (Writer::create_anonymous().unwrap(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);
@@ -117,8 +130,9 @@ impl FaultyPeer {
                 seed: rand::random(),
             };
             let (node, start_time) = (Node::new(config, startup, Duration::ZERO).unwrap(), Instant::now());
-            let (connections, create_input, sent_count) = Default::default();
-            let mut state = PeerState { node, transport, start_time, target, connections, create_input, sent_count };
+            let (connections, create_input, sent_count, adds_fields) = Default::default();
+            let mut state =
+                PeerState { node, transport, start_time, target, connections, create_input, sent_count, adds_fields };
             loop {
                 match commands.try_recv() {
                     Ok(command) => command(&mut state),
