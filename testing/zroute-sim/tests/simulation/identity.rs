@@ -175,8 +175,8 @@ fn fleet_forms_from_stored_members_when_all_start_at_once_with_the_seeds_down() 
 #[test]
 #[should_panic(expected = "the original was unrouted")]
 fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
-    let scenario = || {
-        let mut simulation = create_fleet_with_clone(0)?;
+    let scenario = |seed| {
+        let mut simulation = create_fleet_with_clone(seed)?;
         simulation.isolate_hosts(0, &[CLONE, 0, 2, 7, 8, 9])?;
         simulation.run_for(seconds(10.0))?;
         simulation.apply_action(Action::Start(CLONE, DiskState::Empty))?;
@@ -192,5 +192,6 @@ fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
         assert_eq!(unrouted_ms, 0, "the original was unrouted for {unrouted_ms} ms");
         TestResult::Ok(())
     };
-    scenario().unwrap();
+    // The order in which the links form at the heal hides the issue in some seeds.
+    (0..4).try_for_each(scenario).unwrap();
 }
