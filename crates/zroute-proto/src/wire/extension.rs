@@ -1,6 +1,5 @@
 //! What a later release may add within one protocol version, and how this one passes it on. The README has the rules.
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::data::label::NodeId;
@@ -14,7 +13,7 @@ const MAX_FIELD_BYTES: usize = 1024;
 
 /// The fields that later releases add to a value which nodes store and encode again. This release keeps them unread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct UnknownFields(pub Bytes);
+pub struct UnknownFields(pub Box<[u8]>);
 
 impl<'de> Deserialize<'de> for UnknownFields {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -22,7 +21,7 @@ impl<'de> Deserialize<'de> for UnknownFields {
         if bytes.len() > MAX_FIELD_BYTES {
             return Err(de::Error::invalid_length(bytes.len(), &"at most 1024 bytes of unknown fields"));
         }
-        Ok(Self(Bytes::copy_from_slice(bytes)))
+        Ok(Self(bytes.into()))
     }
 }
 
