@@ -173,6 +173,7 @@ pub struct StoredFleet {
 
 /// A flooded item other than a transaction. Each variant starts with the id of the member that it comes from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most notices are records, and none is stored")]
 pub enum Notice {
     /// A change of the link map.
     Record {

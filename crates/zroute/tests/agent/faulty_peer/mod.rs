@@ -132,7 +132,7 @@ fn create_endless_input(index: u64) -> Input {
     let (source, target) = (NodeId::from_name(NAME), NodeId::from_name("nrt-1"));
     match index % 5 {
         0 => (None, index.to_le_bytes().repeat(100).into()),
-        1 => (Some(Channel::Control), create_truncated_message(&vec![1; 1 + index as usize % 997])),
+        1 => (Some(Channel::Control), seal_bytes(&create_block(b"x", (5 << 20) + index as usize % 997, 0))),
         2 => {
             let header =
                 TransactionHeader { owner: source, epoch: 1, offset: index, change_count: 2, write_time_ms: 0 };
