@@ -8,7 +8,7 @@ use crate::limits::MAX_WRITERS;
 use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.
-const MAX_NOTICE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_NOTICE_BYTES: usize = 64 << 10;
 /// A node keeps a survey's heads until it answers. This allows 64 ranges for each owner.
 const MAX_SURVEY_RANGES: usize = 64 * MAX_OWNERS;
 const MAX_SURVEY_REPORT_BYTES: usize = 16 << 10;
@@ -24,18 +24,23 @@ fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), InputErr
 pub(super) fn strip_notice_kind(item: &[u8]) -> Result<&[u8], InputError> {
     check_limit("bytes in a notice", item.len(), MAX_NOTICE_BYTES)?;
     item.strip_prefix(&[NOTICE_KIND])
-        .ok_or_else(|| RejectionReason::Malformed.with_detail("an item has an unknown kind"))
+        .ok_or_else(|| RejectionReason::Malformed.with_detail("an item has a kind that is invalid here"))
 }
 
 impl Routed {
     fn validate(&self) -> Result<(), InputError> {
         let is_multicast = matches!(
             self.payload,
-            Payload::HeadQuery(_) | Payload::HolderQuery(_) | Payload::SurveyQuery(..) | Payload::WriterQuery(..)
+            Payload::Extension(..)
+                | Payload::HeadQuery(_)
+                | Payload::HolderQuery(_)
+                | Payload::SurveyQuery(..)
+                | Payload::WriterQuery(..)
         );
         check_limit("destinations", self.destinations.len(), if is_multicast { MAX_OWNERS } else { 1 })?;
         match &self.payload {
             Payload::WriterAnswer(_, records) => check_limit("writers", records.len(), MAX_WRITERS),
+            Payload::Extension(_, body) => check_limit("bytes in an extension", body.len(), MAX_NOTICE_BYTES),
             Payload::SnapshotPage(page) => page.validate_sets(),
             Payload::SurveyQuery(_, heads) => {
                 check_limit("heads in a survey", heads.len(), MAX_OWNERS)?;

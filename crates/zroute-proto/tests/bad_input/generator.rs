@@ -20,7 +20,7 @@ use crate::inputs::{FIRST_VERSION, WRITER, create_snapshot, create_upsert, encod
 pub(crate) const DATAGRAM_KINDS: u8 = 7;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 16;
-pub(crate) const PAYLOAD_KINDS: u8 = 15;
+pub(crate) const PAYLOAD_KINDS: u8 = 16;
 pub(crate) const REPLY_KINDS: u8 = 5;
 const ROW_IDS: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -213,6 +213,12 @@ impl<'a> Generator<'a> {
         let record = LinkRecord {
             node: node.into(),
             region: if self.draw_is_invalid() { self.choose(&["nrt", "ams", "all"]) } else { get_region(node) }.into(),
+            unknown_fields: UnknownFields(self.draw_list(Self::draw).into()),
+            region_distance: self.choose(&[
+                RegionDistance::Unmeasured,
+                RegionDistance::Near,
+                RegionDistance::Far { rtt_ms: 220 },
+            ]),
             address: get_address(node),
             incarnation: self.draw_number(),
             sequence: self.draw_number(),
@@ -373,6 +379,7 @@ impl<'a> Generator<'a> {
         let source = self.draw_id();
         let payload = match kind {
             0 => Payload::HeadQuery(self.draw_number()),
+            15 => Payload::Extension(self.draw(), self.draw_list(Self::draw).into()),
             1 => Payload::HeadAnswer(self.draw_nonce(), self.draw_owner_head()),
             2 => Payload::Ahead(self.draw_coverage()),
             3 => Payload::Quarantined(self.draw_coverage()),
@@ -469,7 +476,8 @@ impl<'a> Generator<'a> {
                 self.draw_list(|generator| PropagationQuery {
                     id: generator.draw_nonce(),
                     owner: generator.draw_id(),
-                    mark: WriteMark::default(),
+                    mark: postcard::from_bytes(&postcard::to_stdvec(&generator.draw_coverage()).unwrap())
+                        .unwrap_or_default(),
                     hop_count: generator.draw(),
                     destinations: generator.draw_list(Self::draw_id),
                 }),

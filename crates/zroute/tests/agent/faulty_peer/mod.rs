@@ -4,6 +4,7 @@ mod fleet;
 #[allow(dead_code, reason = "the tests of the protocol use the rest")]
 #[path = "../../../../zroute-proto/tests/bad_input/inputs.rs"]
 mod inputs;
+mod later_release;
 mod peer;
 
 use std::fs;
@@ -40,9 +41,10 @@ fn create_fixed_header(offset: u64, change_count: u32) -> TransactionHeader {
     TransactionHeader { owner, writer: WRITER, first_version, change_count, commit_time_ms: 0 }
 }
 
-fn create_message_with_trailer(trailer: &[u8]) -> Bytes {
-    let encoded = Message::MessageRejected.encode();
-    seal_bytes(&[&encoded[..encoded.len() - 8], trailer].concat())
+/// Returns a message that declares a longer item than `content`, under a good checksum.
+fn create_truncated_message(content: &[u8]) -> Bytes {
+    let encoded = Message::Notice([content, b"x"].concat().into()).encode();
+    seal_bytes(&encoded[..encoded.len() - 9])
 }
 
 async fn write_peer_rows(fleet: &Fleet, ids: Vec<String>, state: State) {
@@ -100,7 +102,7 @@ async fn malformed_oversized_and_over_compressed_input_is_quarantined_within_the
     let (control, bulk, sync) = (Some(Channel::Control), Some(Channel::Bulk), Some(Channel::Sync));
     let cases = [
         (bulk, Bytes::from_static(b"\0 no checksum"), "bad_checksum", ""),
-        (control, create_message_with_trailer(b"\x1b[2J"), "malformed", "4 trailing bytes"),
+        (control, create_truncated_message(b"\x1b[2J"), "malformed", "end of buffer"),
         (bulk, too_many_changes, "too_large", "250001 changes"),
         (
             bulk,
@@ -135,7 +137,7 @@ fn create_endless_input(index: u64) -> Input {
     let (source, target) = (NodeId::from_name(NAME), NodeId::from_name("nrt-1"));
     match index % 5 {
         0 => (None, index.to_le_bytes().repeat(100).into()),
-        1 => (Some(Channel::Control), create_message_with_trailer(&vec![1; 1 + index as usize % 997])),
+        1 => (Some(Channel::Control), seal_bytes(&create_block(b"x", (5 << 20) + index as usize % 997, 0))),
         2 => {
             let header = create_fixed_header(index, 2);
             (Some(Channel::Bulk), header.encode(&encode_invalid_changes(&format!("{index}_"), 2)))
