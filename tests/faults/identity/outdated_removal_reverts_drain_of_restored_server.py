@@ -2,14 +2,15 @@
 
 Promises: P1; docs/guarantees.md (after an empty disk, "the owner recovers what its peers hold").
 Trigger: a server's backup is taken while it is drained. It is undrained, loses its disk and is removed. Two servers of its
-region are cut off. It returns from the backup, and recovers the undrain. It loses its disk again, and starts at the moment the cut ends.
-Regions are 200 ms apart.
---undrained swaps drain and undrain, so the server recovers a drain.
+region are cut off. It returns from the backup, recovers the undrain, and is drained again. It loses its disk again,
+and starts at the moment the cut ends. Regions are 200 ms apart.
+--undrained swaps drain and undrain, so the cut-off servers hold a drain.
 --control ends the cut 8 s before the start.
 Expected: the second disk loss does not change the routes.
 """
 
 # case: fixed K493
+# case: fixed K493 -- --undrained
 
 import shutil
 import sys
@@ -31,7 +32,7 @@ def set_drain(node: Node, is_drained: bool) -> None:
 network, fleet = DelayedNetwork(), Fleet(7, ["nrt", "nrt", "syd", "syd", "fra", "fra", "fra"])
 peers, lagging, owner = fleet.nodes[:4], fleet.nodes[4:6], fleet.nodes[6]
 network.set_region_rtts(fleet.nodes, {("fra", peer.region): 200 for peer in peers})
-expected_routes = ["web-1"] if IS_BACKUP_DRAINED else []
+expected_routes = [] if IS_BACKUP_DRAINED else ["web-1"]
 with fleet:
     owner.commit_changes([make_upsert("web-1", "web")])
     set_drain(owner, IS_BACKUP_DRAINED)
@@ -45,8 +46,9 @@ with fleet:
     owner.start(peers)
     wait_for_writes(owner)
     wait_until(lambda: all(peer.get_rows("app=web") for peer in peers), 20, "the owner returns")
-    time.sleep(4)
     assert owner.get_json("/v1/status")["drained"] != IS_BACKUP_DRAINED
+    set_drain(owner, IS_BACKUP_DRAINED)
+    time.sleep(4)
     assert (peers[0].get_route_ids("web") or []) == expected_routes
     lose_disk_and_table(owner)
     fleet.heal_network()
@@ -54,10 +56,11 @@ with fleet:
         time.sleep(8)
     owner.start([*lagging, *peers[:1]])
     wait_for_writes(owner)
-    is_true_within(lambda: owner.get_json("/v1/status")["drained"] == IS_BACKUP_DRAINED, 4)
+    is_true_within(lambda: owner.get_json("/v1/status")["drained"] != IS_BACKUP_DRAINED, 4)
     time.sleep(4)
     is_drained = owner.get_json("/v1/status")["drained"]
     routes = {node.name: node.get_route_ids("web") for node in fleet.nodes}
 report_result(
-    is_drained == IS_BACKUP_DRAINED, f"drained: {not IS_BACKUP_DRAINED}, then {is_drained}; fresh routes: {routes}"
+    is_drained != IS_BACKUP_DRAINED or any(ids not in (None, expected_routes) for ids in routes.values()),
+    f"drained: {IS_BACKUP_DRAINED}, then {is_drained}; fresh routes: {routes}",
 )
