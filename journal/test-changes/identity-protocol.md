@@ -19,3 +19,4 @@ Most tests changed only in how they build a header, a set of versions or a snaps
 | `replicas/successors_tests.rs`, 8 tests | Entering a later epoch without a merge | `transaction_of_an_unknown_writer_waits_for_its_record_and_keeps_the_owner_routable` | A replica follows all writers at once |
 | `data/recovery_tests.rs`, 6 tests | Which of two histories wins, by write times | The properties in `data/replica_tests.rs` | Neither wins |
 | `reopen_refuses_a_missing_foreign_truncated_older_or_shared_file` in `zroute-table` | A group-writable table is refused | It loses that permission, and opens | The start on a Kubernetes volume was fixed that way |
+| `file_above_the_size_of_a_transaction_is_validated_whole_and_applied_in_a_series` in `zroute` | A replacement takes 5 transactions | 6 | Its deletes have their own, so that they can go first at a quota (K652) |

@@ -104,7 +104,7 @@ async fn file_above_the_size_of_a_transaction_is_validated_whole_and_applied_in_
 
     apply_text(&fleet, "", &text).assert_output(0, "Applied 70000 changes, in 5 transactions");
     assert_eq!(get_row_count().await, 70_001);
-    apply_text(&fleet, "--replace", &text).assert_output(0, "now has exactly 70000 rows, in 5 transactions");
+    apply_text(&fleet, "--replace", &text).assert_output(0, "now has exactly 70000 rows, in 6 transactions");
     assert_eq!(get_row_count().await, 70_000);
     run_on_fleet(&fleet, "explain web-1").assert_output(1, "holds no row for web-1");
     Ok(())
