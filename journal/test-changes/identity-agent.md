@@ -14,3 +14,4 @@
 | `migration_without_space_fails_and_continues_later` | Equal saved bytes after the second attempt | Equal members, rows and change counts, for both tables | The same |
 | `reopen_reserves_the_space_for_the_migration` | Its tombstones are at version 1 | They are above a gap | Only those are kept, and they grow most |
 | `late_holder_loses_to_backup_of_earlier_release.py` | Open. It waits until the start has ended with the backup's mute | It waits until the start has ended. It holds as it was, and is open with `--delete-tables` | Peers now keep mutes across their restart, so the paused peer was no longer the last holder |
+| `tests/soak/operator_procedure_load.py` | A restored server has no mutes, since the script omits `muted.json` | It has its latest mutes | They are recovered like rows |

@@ -228,8 +228,7 @@ with Fleet(node_count, regions=("nrt", "syd")) as fleet:
                 node.table_path.unlink(missing_ok=True)
             shutil.rmtree(node.data_directory)
             if backup:
-                shutil.copytree(backup, node.data_directory, ignore=shutil.ignore_patterns("muted.json"))
-            owner.muted_names.clear()
+                shutil.copytree(backup, node.data_directory)
             node.start()
             wait_until(node.is_ready, 60, "ready after the restore")
         for owner in owners:

@@ -100,7 +100,7 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     Ok(())
 }
 
-/// The holder has rows that their owner has lost. While the owner is dead, it follows the later epoch without them.
+/// The holder has rows that their owner has lost. While the owner is dead, both replicas merge its two histories.
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_rows_of_a_dead_owner_are_merged_and_recovered_within_the_memory_bound() -> Result<()> {
     let fleet = start_fleet(&[("nrt", 3)]).await?;

@@ -151,7 +151,7 @@ async fn verdict_that_the_disk_refuses_is_written_once_the_disk_works() {
     let verdict_count = count_verdicts(&agent).await;
     backend.kill().await;
     wait_until("the log fails three times", async || agent.get_metric("zroute_log_errors_total").await >= 3.0).await;
-    assert_eq!(count_verdicts(&agent).await, verdict_count + 1, "each further attempt would open an epoch");
+    assert_eq!(count_verdicts(&agent).await, verdict_count + 1, "each further attempt would create a writer");
 
     fs::remove_dir(&log_path).unwrap();
     agent.wait_for_routes_while_fresh("web", &["b"]).await;
