@@ -15,3 +15,5 @@
 | `reopen_reserves_the_space_for_the_migration` | Its tombstones are at version 1 | They are above a gap | Only those are kept, and they grow most |
 | `late_holder_loses_to_backup_of_earlier_release.py` | Open. It waits until the start has ended with the backup's mute | It waits until the start has ended. It holds as it was, and is open with `--delete-tables` | Peers now keep mutes across their restart, so the paused peer was no longer the last holder |
 | `tests/soak/operator_procedure_load.py` | A restored server has no mutes, since the script omits `muted.json` | It has its latest mutes | They are recovered like rows |
+| `start_on_a_slow_link_serves_the_small_owner_and_is_stale_for_the_large_one` | During the large load the agent is ready, warns of its incomplete table, and has a fresh route to the small owner | It has that route, fresh or stale, and warns if it is ready. The route is fresh after the load. **Weaker** | A start without a table [is ready only with the rows](../design/starts-and-exits.md#ready-only-with-the-rows) |
+| `single_row_and_stop_overtake_a_large_merge_on_a_slow_link` | After a start without a table, the single row is `routable` before the merge ends | It is a route with `stale=true`. The start with a table is unchanged. **Weaker** | The same |

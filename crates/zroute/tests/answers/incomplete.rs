@@ -130,15 +130,22 @@ async fn start_on_a_slow_link_serves_the_small_owner_and_is_stale_for_the_large_
 
     fleet.get_network().set_egress_cap(0, Some(1_000_000));
     observer.start()?;
-    observer.wait_until_ready(STEP_TIMEOUT).await?;
+    wait_until(async || Proxy::open(&observer.table_path).map(drop)).await?;
     let proxy = Proxy::open(&observer.table_path)?;
-    proxy.wait_for_answer("small", Answer::fresh(&["small"])).await?;
+    // The agent is ready, and that route fresh, only once no page has arrived for some seconds.
+    wait_until(async || {
+        ensure!(proxy.look_up("small").get_ids() == ["small"], "the small owner has no route");
+        Ok(())
+    })
+    .await?;
     // At this rate the large owner's rows take over a minute.
     assert_eq!(proxy.look_up("large-0"), Answer::stale(&[]));
     assert!(observer.client.get_routes("large-0", 8, false).await.is_err());
-    wait_for_warning(observer, "incomplete").await?;
+    let status = observer.client.get_status().await?;
+    assert!(!status.ready || status.warnings.iter().any(|warning| warning.contains("incomplete")), "{status:?}");
 
     fleet.get_network().set_egress_cap(0, None);
+    proxy.wait_for_answer("small", Answer::fresh(&["small"])).await?;
     proxy.wait_for_answer("large-0", Answer::fresh(&["large-0"])).await?;
     proxy.wait_for_answer("unknown", Answer::fresh(&[])).await
 }

@@ -251,8 +251,16 @@ async fn single_row_and_stop_overtake_a_large_merge_on_a_slow_link() -> Result<(
             fs::remove_file(&observer.table_path)?;
         }
         observer.start()?;
-        wait_until(STEP_TIMEOUT, async || check_verdict(observer, id, |verdict| verdict == Verdict::Routable).await)
-            .await?;
+        wait_until(STEP_TIMEOUT, async || {
+            if !is_cold {
+                return check_verdict(observer, id, |verdict| verdict == Verdict::Routable).await;
+            }
+            // A start without a table gives stale answers while pages arrive.
+            let routes = observer.client.get_routes(&create_row(id, State::Running).app, 8, true).await?.routes;
+            ensure!(routes.iter().any(|route| route.id == id), "{id} is no route");
+            Ok(())
+        })
+        .await?;
         wait_until(STEP_TIMEOUT, async || {
             (get_counter(observer, "merged_pages").await? > 0.0).then_some(()).context("no page has arrived")
         })
