@@ -30,4 +30,8 @@ later process revived that record. The evidence now ends when the starting proce
 A node kept one connection for each name, and closed the other process's for 2 s. That process stayed fresh without any input (K520). Keeping both
 links is less code than the rule that chose between them.
 
+With all links kept, eight copies did worse at first: two still ran after 45 s, against 8 to 17 s before. A record named only the last process that it had outbid, and
+processes that answered one record chose equal sequences, which peers never exchange. I fixed both together, so their shares are unknown. With a list of 16 and a jump that depends on the
+process, all eight exit after 4.3 to 6.4 s, and in three of four runs the original lost no route.
+
 K471 was a count: six link maps were meant to take 2 s, but took 1.5 s with jitter, and less with several seeds. The name check now also measures the time.

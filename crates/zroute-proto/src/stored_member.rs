@@ -133,7 +133,7 @@ impl From<MemberFields> for StoredMember {
             sequence,
             is_established,
             lock_id: None,
-            superseded_incarnation: None,
+            superseded_incarnations: Vec::new(),
             is_ready: true,
             is_provisional: false,
             last_writer: None,

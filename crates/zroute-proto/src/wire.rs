@@ -106,8 +106,8 @@ pub struct LinkRecord {
     pub lock_id: Option<u64>,
     /// The highest sequence wins.
     pub sequence: u64,
-    /// The last other process with this name whose record this one has superseded after its name check.
-    pub superseded_incarnation: Option<u64>,
+    /// The last other processes with this name whose records this one has superseded after its name check.
+    pub superseded_incarnations: Vec<u64>,
     /// The node has checked its disk, so it answers head queries.
     pub is_established: bool,
     /// The node accepts stops, and acts on leases and checks.

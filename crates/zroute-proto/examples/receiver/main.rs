@@ -81,7 +81,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         sequence: 1,
         boot_id: 0,
         lock_id: None,
-        superseded_incarnation: None,
+        superseded_incarnations: Vec::new(),
         is_established: true,
         is_ready: true,
         is_provisional: false,

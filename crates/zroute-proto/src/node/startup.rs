@@ -58,8 +58,10 @@ impl Node {
         let writer = LocalWriter::new(!has_log && own_dots.is_empty(), is_disk_behind);
         let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
         let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
-        let mut contacts = contacts.or_else(|| derive_contacts(&listed_members));
-        let has_verified_table = replicas[own_index].is_monotonic && !replicas.get_table_writers().is_unverified;
+        // A table that has not reached the fleet lacks most members.
+        let is_unverified = replicas.get_table_writers().is_unverified;
+        let mut contacts = contacts.or_else(|| derive_contacts(&listed_members).filter(|_| !is_unverified));
+        let has_verified_table = replicas[own_index].is_monotonic && !is_unverified;
         if has_verified_table && listed_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
             let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();

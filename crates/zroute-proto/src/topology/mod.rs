@@ -107,7 +107,7 @@ impl Topology {
             boot_id,
             lock_id: env.config.lock_id,
             sequence: first_sequence,
-            superseded_incarnation: None,
+            superseded_incarnations: Vec::new(),
             is_established: false,
             is_ready: false,
             is_provisional: false,

@@ -30,6 +30,8 @@ const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
 
 /// Two copies of one memory must choose different incarnations, which both keep their order among other processes.
 const MAX_INCARNATION_STEP: u64 = 1 << 20;
+/// Other processes that a record names. Among more live ones, it takes longer until two records name each other.
+const MAX_SUPERSEDED_PROCESSES: usize = 16;
 
 /// Bytes of one member's link records and other notices. Every node forwards each of them.
 const NOTICE_RATE: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
@@ -56,6 +58,8 @@ fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
         "an invalid node or region name"
     } else if record.links.len() > MAX_RECORD_LINKS || !record.links.is_sorted_by(|left, right| left.id < right.id) {
         "too many links, or links out of order"
+    } else if record.superseded_incarnations.len() > MAX_SUPERSEDED_PROCESSES {
+        "too many superseded processes"
     } else if record.sequence >= SEQUENCE_LIMIT {
         "a sequence above the limit"
     } else if entry.removal.as_ref().is_some_and(|removal| removal.writers.len() > MAX_REMOVED_WRITERS) {
@@ -287,12 +291,15 @@ impl Topology {
             cx.env.incarnation += 1 + hash_pair(other.sequence, own.record.sequence) % MAX_INCARNATION_STEP;
         }
         // A higher sequence alone is no proof: records of an ended process can arrive one after another.
-        let is_alive = own.record.superseded_incarnation == Some(other.incarnation)
-            && other.superseded_incarnation == Some(cx.env.incarnation);
+        let is_alive = own.record.superseded_incarnations.contains(&other.incarnation)
+            && other.superseded_incarnations.contains(&cx.env.incarnation);
+        let earlier = own.record.superseded_incarnations.iter().copied().filter(|id| *id != other.incarnation);
+        let superseded = cx.state.is_joined().then_some(other.incarnation).into_iter().chain(earlier);
         let record = LinkRecord {
             incarnation: cx.env.incarnation,
-            sequence: other.sequence + SEQUENCE_JUMP,
-            superseded_incarnation: cx.state.is_joined().then_some(other.incarnation),
+            // Peers never exchange records with equal sequences, so processes that answer the same one must differ.
+            sequence: other.sequence + SEQUENCE_JUMP + cx.env.incarnation % SEQUENCE_JUMP,
+            superseded_incarnations: superseded.take(MAX_SUPERSEDED_PROCESSES).collect(),
             ..LinkRecord::clone(&own.record)
         };
         self.members.replace_record(cx.env.own_index, record.into());

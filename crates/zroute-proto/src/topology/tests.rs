@@ -105,7 +105,7 @@ fn second_record_of_an_earlier_process_with_the_same_name_fences_the_node() {
     let cx = &mut Context { env, state: LifecycleState::Fresh, links };
     let results = [5, 6, 1 << 30].map(|sequence| {
         let mut entry = create_entry("local", "home", sequence);
-        entry.record.superseded_incarnation = Some(cx.env.incarnation);
+        entry.record.superseded_incarnations = vec![cx.env.incarnation];
         topology.supersede_entry(cx, &entry)
     });
     assert_eq!(
@@ -150,8 +150,8 @@ fn only_a_process_that_has_superseded_this_one_fences_it() {
         [(None, false), (None, false), (Some(own_incarnation - 1), false), (Some(own_incarnation), true)]
     {
         let mut entry = create_entry("local", "home", topology[own_index].record.sequence + 1);
-        entry.record.superseded_incarnation = superseded_incarnation;
+        entry.record.superseded_incarnations = Vec::from_iter(superseded_incarnation);
         assert_eq!(topology.supersede_entry(cx, &entry), Some(DuplicateName { must_fence }));
-        assert_eq!(topology[own_index].record.superseded_incarnation, Some(entry.record.incarnation));
+        assert_eq!(topology[own_index].record.superseded_incarnations, [entry.record.incarnation]);
     }
 }

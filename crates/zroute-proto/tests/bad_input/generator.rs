@@ -224,7 +224,7 @@ impl<'a> Generator<'a> {
             sequence: self.draw_number(),
             boot_id: self.draw_below(2).into(),
             lock_id: self.draw(),
-            superseded_incarnation: self.draw(),
+            superseded_incarnations: self.draw_list(Self::draw_number),
             is_established: self.draw(),
             is_ready: self.draw(),
             is_provisional: self.draw(),

@@ -240,7 +240,7 @@ impl ReplicaStore {
         ids.insert(id);
         let record = LinkRecord {
             lock_id: None,
-            superseded_incarnation: None,
+            superseded_incarnations: Vec::new(),
             node,
             region: region_name,
             unknown_fields: Default::default(),
