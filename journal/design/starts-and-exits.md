@@ -35,6 +35,8 @@ with 4 million rows reported ready after about 9 s. Loaded rows now count too, a
 The handover had its own connection, id, hellos and two messages. A fenced process now returns to the state of a name check, which peers already handle, and uses
 digests and fetches. One case needed more: if its only neighbor is the other process of its name, that takes rows only by a recovery, so it gets `Ahead` on the link.
 
+It also offers what it holds of other owners. Otherwise a stop that had reached only the fenced copy was lost across regions, where new links compare no heads (K291).
+
 A refused start offers its dots too, which ends the loss of writes that only its disk had (K18). Writer 0 does not count as shared, since all clusters have it.
 
 "Until a peer has its dots" has a limit of 10 s. Without one, a process whose rival has died would never serve, whereas its next start takes the name or offers the dots again.

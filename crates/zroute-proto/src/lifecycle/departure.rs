@@ -1,20 +1,21 @@
 //! [`Departure`]: the end of a process that may be the only holder of acknowledged writes.
 //!
-//! It is no member any more, but still a replica of its name. It exits once its peers have its dots.
+//! It is no member any more, but still a replica. It exits once its peers have its dots.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::Context;
 use crate::data::label::NodeId;
 use crate::event::Event;
 use crate::identity::dots::{DotSet, WriterId};
 use crate::timers::{Time, millis};
-use crate::wire::Phase;
+use crate::wire::{Head, Phase};
 
 /// Interval of the comparisons with the neighbors.
 const ROUND_INTERVAL: Duration = millis(200);
-/// The process exits after this much run time without a request for its rows. Its next start offers them again.
+/// The process exits after this much run time without a request for its own rows. Its next start offers them again.
 const PROGRESS_TIMEOUT: Duration = millis(10_000);
 
 /// Why a process ends.
@@ -30,7 +31,7 @@ pub(crate) enum DepartureCause {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
-    /// The value is the run time of the departure's start, or of the last request for the node's rows.
+    /// The value is the run time of the departure's start, or of the last request for its own rows.
     Offering(Duration),
     /// No dot needs a further holder.
     Complete,
@@ -45,13 +46,17 @@ pub(crate) struct Departure {
     /// The number of peers that must have the node's dots, and those that have them.
     required_count: usize,
     holders: BTreeSet<NodeId>,
+    /// What the node held of the other owners when it began to depart. A departing process may be their last holder too.
+    other_dots: BTreeMap<NodeId, DotSet>,
     next_round_at: Time,
 }
 
 impl Departure {
-    pub(super) fn new(cause: DepartureCause, required_count: usize, run_time: Duration) -> Self {
-        let progress = if required_count > 0 { Progress::Offering(run_time) } else { Progress::Complete };
-        Self { cause, progress, required_count, holders: BTreeSet::new(), next_round_at: Time::ZERO }
+    pub(super) fn new(cx: &Context<'_>, cause: DepartureCause, required_count: usize) -> Self {
+        let progress = if required_count > 0 { Progress::Offering(cx.get_run_time()) } else { Progress::Complete };
+        let others = cx.replicas.iter().filter(|member| member.id != cx.env.id && member.can_serve());
+        let other_dots = others.map(|member| (member.id, member.replica.get_seen().clone())).collect();
+        Self { cause, progress, required_count, holders: BTreeSet::new(), other_dots, next_round_at: Time::ZERO }
     }
 
     pub(crate) fn is_leave(&self) -> bool {
@@ -67,27 +72,46 @@ impl Departure {
         is_due
     }
 
-    /// Records that a peer has requested the node's rows.
+    /// Records that a peer has requested the node's own rows.
     pub(crate) fn record_request(&mut self, run_time: Duration) {
         if let Progress::Offering(requested_at) = &mut self.progress {
             *requested_at = run_time;
         }
     }
 
-    /// Compares the `committed` dots with those that `peer` has `held`. Returns whether to offer them to it.
-    pub(crate) fn compare_dots(&mut self, committed: &DotSet, peer: NodeId, held: &DotSet, phase: Phase) -> bool {
+    /// Compares the node's dots with the `heads` of `peer`, which include those that differ. Returns the owners to offer to it.
+    pub(crate) fn compare_heads(
+        &mut self,
+        (own_id, committed): (NodeId, DotSet),
+        peer: NodeId,
+        heads: &[Head],
+        phase: Phase,
+    ) -> Vec<(NodeId, DotSet)> {
         if !matches!(self.progress, Progress::Offering(_)) {
-            return false;
+            return Vec::new();
         }
+        let no_dots = DotSet::default();
+        let held = heads.iter().find(|head| head.owner == own_id).map_or(&no_dots, |head| &head.coverage);
         // The disks of all earlier releases have the same writer.
-        let is_foreign = matches!(self.cause, DepartureCause::Refused(_))
-            && !committed.select_writers(|writer| writer != WriterId::LEGACY).intersects(held);
-        let is_holder = held.is_superset(committed);
-        self.holders.extend(is_holder.then_some(peer));
-        if self.holders.len() >= self.required_count || (is_foreign && phase == Phase::Ready) {
+        if matches!(self.cause, DepartureCause::Refused(_))
+            && !committed.select_writers(|writer| writer != WriterId::LEGACY).intersects(held)
+        {
+            if phase == Phase::Ready {
+                self.progress = Progress::Complete;
+            }
+            return Vec::new();
+        }
+        let find_lacking = |head: &Head| {
+            let dots = self.other_dots.get(&head.owner).filter(|dots| !head.coverage.is_superset(dots))?;
+            Some((head.owner, dots.clone()))
+        };
+        let mut offers = Vec::from_iter(heads.iter().filter_map(find_lacking));
+        offers.extend((!held.is_superset(&committed)).then_some((own_id, committed)));
+        self.holders.extend(offers.is_empty().then_some(peer));
+        if self.holders.len() >= self.required_count {
             self.progress = Progress::Complete;
         }
-        !is_holder && !is_foreign
+        offers
     }
 
     /// Returns the event that ends the process named `node`, once.

@@ -242,16 +242,19 @@ impl Lifecycle {
 
     /// Ends the node, because its name is alive at `address`.
     pub(crate) fn fence(&mut self, cx: &Context<'_>, address: SocketAddr) -> LifecycleEvent {
-        let cause = if self.state.accepts_writes() { DepartureCause::Fenced } else { DepartureCause::Refused };
-        let has_changes = cx.replicas[cx.env.own_index].replica.history.has_changes();
-        self.departure = Some(Departure::new(cause(address), has_changes.into(), cx.get_run_time()));
+        let (cause, has_dots_to_offer) = if self.state.accepts_writes() {
+            (DepartureCause::Fenced(address), true)
+        } else {
+            (DepartureCause::Refused(address), cx.replicas[cx.env.own_index].replica.history.has_changes())
+        };
+        self.departure = Some(Departure::new(cx, cause, has_dots_to_offer.into()));
         self.state = LifecycleState::Departing;
         LifecycleEvent::Fenced(address)
     }
 
     /// Ends the node once `required_count` peers have its removal.
     pub(crate) fn leave(&mut self, cx: &Context<'_>, required_count: usize) {
-        self.departure = Some(Departure::new(DepartureCause::Leave, required_count, cx.get_run_time()));
+        self.departure = Some(Departure::new(cx, DepartureCause::Leave, required_count));
         self.state = LifecycleState::Departing;
     }
 

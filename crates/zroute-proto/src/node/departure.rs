@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use super::Node;
 use crate::data::change_set::ChangeSet;
 use crate::event::{Event, Write, WriteId};
-use crate::identity::dots::DotSet;
 use crate::network::{Channel, ConnectionId};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer};
@@ -111,13 +110,12 @@ impl Node {
         self.lifecycle.get_departure_mut().into_iter().for_each(|departure| departure.record_request(run_time));
     }
 
-    /// Offers this node's rows to a neighbor whose `differences` show that it lacks some.
-    pub(super) fn offer_own_rows(&mut self, connection: ConnectionId, differences: &Differences) {
-        let (id, no_dots) = (self.env.id, DotSet::default());
+    /// Offers a neighbor the rows that its `differences` show it to lack.
+    pub(super) fn offer_rows(&mut self, connection: ConnectionId, differences: &Differences) {
+        let id = self.env.id;
         let committed = self.with_writer(|writer, cx| writer.get_committed_coverage(cx));
         let Some(peer) = self.links.get(connection).and_then(|link| link.peer) else { return };
         let (Some(departure), Some(heads)) = (self.lifecycle.get_departure_mut(), &differences.heads) else { return };
-        let held = heads.iter().find(|head| head.owner == id).map_or(&no_dots, |head| &head.coverage);
         let entry = self.topology[self.env.own_index].to_map_entry(None);
         let has_removal = |other: &MapEntry| {
             other.record.node == entry.record.node && other.removal.as_ref().is_some_and(Removal::is_active)
@@ -125,16 +123,18 @@ impl Node {
         if departure.is_leave() && !differences.entries.iter().any(has_removal) {
             return self.links.send_message(connection, Channel::Control, &Message::Entries(vec![entry]));
         }
-        if departure.compare_dots(&committed, peer.id, held, differences.phase) {
+        let mut offers = departure.compare_heads((id, committed), peer.id, heads, differences.phase);
+        if offers.iter().any(|(owner, _)| *owner == id) {
             self.replicas.share_own_rows(&self.env);
-            // An owner takes its own rows only by a recovery, whose query returns along this link.
-            let message = if peer.id == id {
-                let payload = Payload::Ahead(committed);
-                Message::Routed(vec![Routed { source: id, destinations: [id][..].into(), hop_count: 0, payload }])
-            } else {
-                Message::Merged(vec![(id, committed)])
-            };
-            self.links.send_message(connection, Channel::Control, &message);
+        }
+        // An owner takes its own rows only by a recovery, whose query returns along this link.
+        for (owner, dots) in offers.extract_if(.., |(owner, _)| *owner == peer.id) {
+            let routed =
+                Routed { source: id, destinations: [owner][..].into(), hop_count: 0, payload: Payload::Ahead(dots) };
+            self.links.send_message(connection, Channel::Control, &Message::Routed(vec![routed]));
+        }
+        if !offers.is_empty() {
+            self.links.send_message(connection, Channel::Control, &Message::Merged(offers));
         }
         self.env.timers.schedule(Timer::Startup, self.env.now);
     }

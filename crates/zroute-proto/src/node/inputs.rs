@@ -239,7 +239,7 @@ impl Node {
             // A node that waits for its name has no path to any member, so it would report all of them as dead.
             Message::Digest { .. } if self.lifecycle.get_conflicting_address().is_some() => {}
             Message::Digest { .. } if self.is_fenced() => {}
-            Message::Differences(differences) if self.is_fenced() => self.offer_own_rows(connection, &differences),
+            Message::Differences(differences) if self.is_fenced() => self.offer_rows(connection, &differences),
             Message::Digest { map_buckets, head_buckets } => {
                 self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
             }

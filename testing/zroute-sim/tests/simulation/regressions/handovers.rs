@@ -164,3 +164,34 @@ fn conflicts_that_the_replacement_has_recovered_and_its_resolutions_outlast_its_
     }
     Ok(())
 }
+
+/// Only the clone has the owner's last stop, and it is fenced while the owner is down.
+#[test]
+fn fenced_process_passes_on_the_changes_of_other_owners() -> TestResult {
+    const OWNER: HostIndex = 0;
+    const PEER: HostIndex = 2;
+    for seed in 0..16 {
+        let topology = Topology::new(&[("syd", 1), ("nrt", 1), ("ams", 2), ("nrt", 1)]);
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, topology));
+        simulation.form_fleet(&[OWNER, ORIGINAL, PEER])?;
+        simulation.apply_action(Action::Pause(ORIGINAL))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.clone_host(ORIGINAL, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
+        simulation.cut_paths(1, &[OWNER], &[ORIGINAL, PEER])?;
+        simulation.cut_paths(2, &[CLONE], &[ORIGINAL, PEER])?;
+        simulation.apply_action(Action::Resume(ORIGINAL))?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(2))?;
+        simulation.run_for(seconds(30.0))?;
+        assert!(matches!(simulation.get_fence_messages(), [(CLONE, _)]), "seed {seed}");
+        let state = simulation.find_row(PEER, OWNER, 0).map(|row| row.state);
+        assert_eq!(state, Some(State::Stopped), "seed {seed}");
+    }
+    Ok(())
+}
