@@ -27,7 +27,7 @@ Measured one at a time, on 32 cores that other builds kept at a load of 20 to 70
 | `cargo nextest` | Not tried. It would overlap the test programs, but CI must run the README's command, and the other lanes take as long |
 | Ordering the fault cases by duration | Not needed: the longest takes 76 s. It would also bring back a list that every change edits |
 | One build for all tests | Rejected. The `release` build is the README's first command, and the fault scripts' thresholds were set without debug assertions |
-| 4,800 seeds in `cargo test` | Rejected: 16 minutes on two cores. It runs 600 on any machine, and `.ci/run` the other 4,200 |
+| 4,800 seeds in `cargo test` | Rejected: 760 s of CPU time, or over 6 minutes on two cores. It runs 600 on any machine, and `.ci/run` the other 4,200 |
 | `release` without LTO, and `dist` with it | Chosen. LTO saves an agent 3% of its CPU time ([steady-cost.md](../measurements/steady-cost.md)), which matters on a fleet and not in a demonstration |
 
 ## Cases that had failed under load
