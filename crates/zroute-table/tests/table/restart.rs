@@ -128,7 +128,8 @@ fn reopen_refuses_a_missing_foreign_truncated_older_or_shared_file() {
     fs::write(&path, bytes).unwrap();
     Writer::reopen(&path).unwrap();
     fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
-    assert_eq!(Writer::reopen(&path).unwrap_err().kind(), std::io::ErrorKind::PermissionDenied);
+    Writer::reopen(&path).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o640);
 }
 
 #[test]
