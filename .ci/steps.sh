@@ -52,12 +52,14 @@ wait_for_lanes() {
   lane_ids=() reserved_share=0
 }
 
-# Prints the end of each failed step's log, and exits with 1 if a step has failed.
+# Prints the failed Rust tests and the last lines of each failed step's log, and exits with 1 if a step has failed.
 exit_with_report() {
   local name failures
   mapfile -t failures <"$log_directory/failures"
   for name in "${failures[@]}"; do
-    echo $'\n'"== $name failed. The end of $log_directory/$name.log:"
+    echo $'\n'"== $name failed. From $log_directory/$name.log:"
+    # `cargo test` prints a failure before the output of its later test programs.
+    sed -n '/^failures:$/,/^test result:/p' "$log_directory/$name.log" || true
     tail -n "$FAILURE_LINE_COUNT" "$log_directory/$name.log" || true
   done
   echo $'\n'"Ended after $SECONDS s. Failed steps: ${failures[*]:-none}"

@@ -42,3 +42,17 @@ They ran twice on two cores beside 12 busy loops.
 
 All three are now `timed`, with unchanged thresholds. That mark was given to the scripts with a threshold of a few seconds or less, and to those
 that keep several cores busy. Two light cases, K35 and K192, went from `exclusive` to `timed`.
+
+## Result
+
+One run on a clean clone of d507f719, with the tools and the earlier releases cached, took 27 minutes. Other work kept the load at 90 to 140, so no
+lane had its cores to itself. The sum of the parts above suggests 19 to 20 minutes on an idle machine, which this run does not show.
+
+| Stage | Wall time | Result |
+| --- | --- | --- |
+| Builds and linters | 415 s, for 3,560 s of CPU time | Passed. Fuzzing ran at low priority and ended three minutes after the builds. It now has normal priority |
+| Tests | 625 s, all of it `cargo test`. The other lanes took 494 and 357 s | One test expected an error that a fix had removed |
+| `timed` cases; audits; the package | 118 s; 168 s; 32 s | Passed |
+| `exclusive` cases | 259 s | K40 failed: a write took 3.1 s against 2, and an observer was stale for 5 s. The code of 0.3.0 had failed it too at a load of 70 |
+
+`cargo build --release` took 97 s on a clean clone at a load of 52 to 64, for 756 s of CPU time. Its longest chain is `envoy-types` and then `zroute`.
