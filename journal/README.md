@@ -21,6 +21,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
 | [overload](design/overload.md) | Why the fleet collapsed under overload |
 | [congestion-control](design/congestion-control.md) | Rate control of the live class |
+| [waits](design/waits.md) | Telling a client when every server routes by its write |
+| [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
 | [bulk](design/bulk.md) | A change of 100,000 rows |
 | [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
 | [columns](design/columns.md) | Encoding changes in columns |

@@ -17,3 +17,4 @@ mod runbook;
 mod starts;
 mod unfinished_loads;
 mod uniform_topology;
+mod waits;

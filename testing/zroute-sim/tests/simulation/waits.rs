@@ -3,7 +3,10 @@
 use clap::Parser;
 use zroute_proto::{PropagationReport, UnknownVersion, WaitRequest};
 use zroute_sim::scale::{WaitOptions, measure_waits};
-use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Key, LinkEffect, LinkFault, Simulation, Violation};
+use zroute_sim::{
+    Action, ClientWrite, DiskState, FleetOptions, HostIndex, Key, LinkEffect, LinkFault, Simulation, Topology,
+    Violation,
+};
 use zroute_table::State;
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, list_ranked_hosts, run_scenario, seconds};
@@ -173,6 +176,21 @@ fn removal_of_the_last_unreachable_member_completes_a_wait() -> TestResult {
         assert_eq!(finish_wait(simulation, wait)?, PropagationReport { applied_count: 9, ..Default::default() });
         Ok(())
     })
+}
+
+#[test]
+fn member_that_joins_during_a_wait_must_confirm_too() -> TestResult {
+    const JOINER: HostIndex = 9;
+    let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(THREE_REGIONS)));
+    simulation.form_fleet(&Vec::from_iter(0..JOINER))?;
+    simulation.apply_action(Action::SetMuted(PEER, OWNER, true))?;
+    let version = simulation.start_instance(OWNER, NEW_KEY)?;
+    let wait = simulation.start_wait(OWNER, create_request(version, 30.0)).unwrap();
+    simulation.apply_action(Action::Start(JOINER, DiskState::Empty))?;
+    simulation.wait_until(seconds(10.0), |simulation| simulation.find_member(OWNER, JOINER).is_some())?;
+    simulation.apply_action(Action::Kill(JOINER))?;
+    assert_eq!(finish_wait(&mut simulation, wait)?, create_report(&[], &[JOINER], &[PEER]));
+    Ok(())
 }
 
 #[test]
