@@ -9,7 +9,9 @@ use zroute_sim::{
 };
 use zroute_table::State;
 
-use crate::support::{Scenario, THREE_REGIONS, TestResult, list_ranked_hosts, run_scenario, seconds};
+use crate::support::{
+    Scenario, THREE_REGIONS, TestResult, list_ranked_hosts, run_configured_scenario, run_scenario, seconds,
+};
 
 const OWNER: HostIndex = 1;
 const PEER: HostIndex = 8;
@@ -61,29 +63,30 @@ fn complete_wait_means_that_every_node_routes_by_the_write_even_under_loss() -> 
 
 #[test]
 fn wait_for_a_stop_includes_the_bulk_write_that_it_has_overtaken() -> TestResult {
-    run_scenario(THREE_REGIONS, |simulation| {
-        simulation.commit_write(OWNER, ClientWrite::set_state(NEW_KEY..20_000, State::Running))?;
+    let configure = |options: &mut FleetOptions| options.profile.region_bits_per_second = Some(20_000_000);
+    run_configured_scenario(THREE_REGIONS, 2, configure, |simulation| {
+        let keys = NEW_KEY..3000;
+        let bulk_write = ClientWrite::Padded { keys: keys.clone(), state: State::Running, padding_bytes: 500 };
+        simulation.commit_write(OWNER, bulk_write)?;
         let version = simulation.stop_instance(OWNER, 0)?;
-        assert!(run_wait(simulation, create_request(version, 10.0))?.is_complete());
+        let wait = simulation.start_wait(OWNER, create_request(version, 10.0)).unwrap();
+        simulation.wait_until(seconds(2.0), |simulation| !has_running_row(simulation, PEER, 0))?;
+        assert!(!has_running_row(simulation, PEER, NEW_KEY), "the stop has not overtaken the bulk write");
+        assert!(finish_wait(simulation, wait)?.is_complete());
         for host in simulation.list_hosts() {
-            assert!((NEW_KEY..20_000).all(|key| has_running_row(simulation, host, key)), "n{host}");
-            assert!(!has_running_row(simulation, host, 0), "n{host}");
+            assert!(keys.clone().all(|key| has_running_row(simulation, host, key)), "n{host}");
         }
         Ok(())
     })
 }
 
 #[test]
-fn wait_includes_a_drain_and_an_undrain() -> TestResult {
-    run_scenario(THREE_REGIONS, |simulation| {
-        for is_drained in [true, false] {
+fn wait_includes_each_of_many_drains_and_undrains() -> TestResult {
+    // In one region, a query takes less time than the interval between two changes of a link record.
+    run_scenario(&[("nrt", 10)], |simulation| {
+        for is_drained in [true, false].repeat(5) {
             let version = simulation.commit_write(OWNER, ClientWrite::Drain(is_drained))?;
-            // The query takes the reliable channel, and the link record is lost until its repair.
-            simulation.isolate_hosts(0, &[OWNER])?;
-            let wait = simulation.start_wait(OWNER, create_request(version, 10.0)).unwrap();
-            simulation.run_for(seconds(0.3))?;
-            simulation.apply_action(Action::RemoveLinkFault(0))?;
-            assert!(finish_wait(simulation, wait)?.is_complete());
+            assert!(run_wait(simulation, create_request(version, 10.0))?.is_complete());
             for host in simulation.list_hosts() {
                 assert_eq!(simulation.find_member(host, OWNER).unwrap().is_routable, !is_drained, "n{host}");
             }
