@@ -8,3 +8,4 @@
 | `faulty_peer/mod.rs`, `malformed_oversized_and_over_compressed_input_is_quarantined_within_the_memory_limit` | A message with trailing control characters is `malformed` | A truncated message with the same characters is | Trailing bytes are now a later release's fields. The case still checks the quarantine's escaping |
 | `faulty_peer/mod.rs`, `create_endless_input` | One input in five is a message with 1 to 997 trailing bytes | It declares one of 997 excessive lengths | The same. The test needs 997 distinct rejections to fill the quarantine, which truncated messages do not give. Its assertions are unchanged |
 | `bad_input/golden.rs`, `generator_covers_every_variant` | The index after the last variant fails to decode | For `Datagram`, `Notice` and `Message` it is the index of `Unknown` | Unknown variants are now skipped. A variant that the generator lacks still fails the test |
+| `simulation/waits.rs`, the tests of a stop after a bulk write and of drains | Three regions without a bandwidth limit | A limit that lets the stop overtake; ten changes of the drain in one region | The first versions still passed with the checks of gaps and drains removed. These fail without them |
