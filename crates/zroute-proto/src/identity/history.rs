@@ -19,7 +19,7 @@ use crate::data::label::is_label;
 use crate::encoding::encode_into;
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_WRITERS, VERSION_LIMIT};
 
-/// The part of a [`History`] that a receiver may lack.
+/// The part of a `History` that a receiver may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryDelta {
     /// The dots whose records and tombstones are included.

@@ -274,8 +274,10 @@ impl Fixture {
 
     pub(crate) fn send_bytes(&mut self, peer: usize, channel: Channel, bytes: Bytes) {
         let is_relayed = |part: Part| part.header.owner != get_id(peer) || self.renamed_peers.contains(&peer);
-        if channel == Channel::Bulk && Part::decode(&bytes).is_ok_and(is_relayed) {
-            self.relayed_parts.insert(bytes.clone());
+        if channel == Channel::Bulk {
+            let packed = unpack_items(&bytes).ok().filter(|_| bytes[0] == PACK_KIND).unwrap_or_default();
+            let items = split_items(&packed).flatten().map(Bytes::copy_from_slice).chain([bytes.clone()]);
+            self.relayed_parts.extend(items.filter(|item| Part::decode(item).is_ok_and(is_relayed)));
         }
         self.node.handle_message(self.now, ConnectionId(peer as u64), channel, bytes);
     }
