@@ -41,6 +41,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [heartbeats](design/heartbeats.md) | Failure detection by heartbeats |
+| [stopped-clocks](design/stopped-clocks.md) | Heartbeats of a suspended virtual machine |
+| [stop-summaries](design/stop-summaries.md) | How a node knows that it lacks a stop |
 | [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
 | [cold-start](design/cold-start.md) | The start of a whole fleet |
 | [mass-restart](design/mass-restart.md) | The restart of most of a region |

@@ -55,6 +55,8 @@ define_counters! {
     rejected_inputs: "Inputs from peers that were quarantined or deferred",
     digest_mismatches: "Owners found with equal versions and unequal rows",
     member_deaths: "Members that were declared dead",
+    overdue_stops: "Times that an owner was masked because one of its stops had not arrived",
+    host_suspensions: "Times that peers' clocks showed that this host's had stopped for over 5 s",
     withdrawn_links: "Neighbors withdrawn after silence",
     issued_records: "Link records issued by this node",
     log_failures: "Failed writes of the log",

@@ -30,6 +30,7 @@ mod rejection;
 mod replicas;
 mod stall_clock;
 mod state;
+mod stops;
 mod storage;
 mod stored_member;
 mod sync;

@@ -54,6 +54,11 @@ impl StallClock {
         is_long_pause
     }
 
+    /// Records the end of a long pause that the clock has not counted.
+    pub(crate) fn record_resumption(&mut self, now: Time) {
+        self.resumed_at = now;
+    }
+
     /// Returns the start, or the end of the last long pause.
     pub(crate) fn get_resume_time(&self) -> Time {
         self.resumed_at

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zroute_table::OwnerIndex;
 
 use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
 use crate::timers::Time;
-use crate::wire::Phase;
+use crate::wire::{Phase, Summary};
 
 /// How far a node is on the way to a fresh table. The lifecycle decides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,16 @@ pub(crate) enum Liveness {
 pub(crate) struct Death {
     pub as_of: Time,
     pub dead_for: Duration,
+}
+
+/// A heartbeat that names another summary than its member's previous one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SummaryUpdate {
+    pub index: OwnerIndex,
+    /// `None` until it arrives, which is another update.
+    pub summary: Option<Summary>,
+    /// Earlier summaries or a confirmation cover what the member had committed at this time.
+    pub unchanged_until: Time,
 }
 
 /// How an item travels.

@@ -23,6 +23,7 @@ pub(crate) enum Timer {
     OwnRecord,
     Topology,
     Liveness,
+    Stops,
     Peering,
     Startup,
     Contacts,

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHello, split_items};
 pub use self::fetch::{FetchReply, FetchRequest};
-pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
+pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, NamedAge, RosterId, StopOrigin, Summary};
 pub use self::mutes::MuteState;
 pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};

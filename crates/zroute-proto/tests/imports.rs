@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 11] = [
+const COMPONENTS: [(&str, &[&str]); 12] = [
     ("link", &[]),
     ("replicas", &[]),
     ("topology", &["link"]),
@@ -13,6 +13,7 @@ const COMPONENTS: [(&str, &[&str]); 11] = [
     ("sync", &["link", "replicas", "topology", "detector"]),
     ("propagation", &["link", "replicas", "topology"]),
     ("writer", &["replicas"]),
+    ("stops", &["replicas"]),
     ("handover", &["replicas"]),
     ("lifecycle", &["replicas", "topology", "detector"]),
     (
@@ -26,6 +27,7 @@ const COMPONENTS: [(&str, &[&str]); 11] = [
             "sync",
             "propagation",
             "writer",
+            "stops",
             "handover",
             "lifecycle",
         ],

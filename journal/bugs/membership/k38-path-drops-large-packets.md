@@ -49,4 +49,6 @@ whose test dated from the start.
 
 **Tests.** `--like-full-cut`, which was expected to fail, also with `--one-way`, and `live_data_requests_padding_until_a_padded_hello_arrives`.
 
-**Why it was reverted.** The padding [filled narrow links](k310-padded-hellos-fill-narrow-link.md). The 7 s remain, and `--like-full-cut` is expected to fail again.
+**Why it was reverted.** The padding [filled narrow links](k310-padded-hellos-fill-narrow-link.md). The 7 s remain, and `--like-full-cut` was expected to fail again.
+
+[Stop summaries](../../design/stop-summaries.md) have since ended the fresh routes within 5 s, and that case is now `--within-5-s`.

@@ -37,6 +37,8 @@ pub(crate) struct OwnerView {
     pub(crate) is_readable: bool,
     pub(crate) is_routable: bool,
     pub(crate) is_drained: bool,
+    /// The observer reports that it masks the owner for an overdue stop.
+    pub(crate) lacks_stop: bool,
     /// If the node is the owner and its changes do not fit in its table, the key and revision of each row in its private memory.
     pub(crate) overflow_revisions: Option<Vec<(Key, usize)>>,
     /// The rows held, by key, whether or not they are readable.
@@ -180,6 +182,7 @@ impl Scanner {
                 rows.filter_map(|row| identify_row(history, &row)).collect()
             });
             owner.is_drained = member.is_drained;
+            owner.lacks_stop = member.unroutable_reason == Some(zroute_proto::UnroutableReason::MissingStop);
             owner.rows_before_load = member.is_loading.then(|| self.previous[index].list_recoverable_rows());
             owner.address = Some(member.address);
             for row in process.node.table().iter_rows(member.index) {

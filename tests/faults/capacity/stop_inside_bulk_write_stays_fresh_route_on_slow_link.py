@@ -3,7 +3,7 @@
 --control leaves out the bulk rows.
 """
 
-# case: open-strict K102
+# case: fixed timed K102
 
 import os
 import sys
@@ -28,4 +28,4 @@ with Fleet(3) as fleet:
         if status == 200 and b"127.0.0.2:8080" in body:
             age_s = time.monotonic() - start
         time.sleep(0.1)
-    report_result(age_s > 15, f"the stopped instance was a fresh route for {age_s:.1f} s")
+    report_result(age_s > 5, f"the stopped instance was a fresh route for {age_s:.1f} s")

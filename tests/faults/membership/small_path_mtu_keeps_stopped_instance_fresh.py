@@ -7,13 +7,14 @@ Trigger: the MTU between two regions falls to 1,200 bytes. An owner then stops a
 Expected: within 30 s the other region has the stop, or gives no fresh route to the instance.
 Got: fresh routes to it and fresh empty answers for the new app until the path is repaired. Hellos and heartbeats pass,
 the streams stall without a timeout, and an overdue fetch neither masks the owner nor appears in `zroute status`.
---like-full-cut allows only 10 s, in which a full cut ends the route.
+--within-5-s allows only 5 s, in which the heartbeats reveal the missing stop.
 --one-way lowers it only toward the observers.
 --one-byte-short sets the MTU to 1,259 bytes, one below the largest packet. --control sets it to 1,280 bytes.
 """
 
 # case: fixed K38
-# case: open K38 -- --like-full-cut
+# case: fixed timed K38 -- --within-5-s
+# case: fixed timed K38 -- --within-5-s --one-way
 # case: fixed K38 -- --one-way
 # case: fixed K38 -- --one-byte-short
 # case: fixed K38 -- --one-byte-short --one-way
@@ -28,7 +29,7 @@ from inspection import get_answers
 from polling import measure_wait
 
 MTU = 1280 if "--control" in sys.argv else 1259 if "--one-byte-short" in sys.argv else 1200
-TIMEOUT_S = 10 if "--like-full-cut" in sys.argv else 30
+TIMEOUT_S = 5 if "--within-5-s" in sys.argv else 30
 
 # The TUN device segments the offloaded batches, so that nftables sees the length of each packet.
 DelayedNetwork()

@@ -50,6 +50,9 @@ def watch_app(node, app):
             if app == "probe" and event["type"] == "upsert":
                 seen.setdefault((node.name, event["id"], event["state"]), time.monotonic())
             elif app == "canary" and (event.get("routable") is False or event.get("stale")):
+                # A starved or limited node gets stops too late, and must mask their owners.
+                if (o.starve or o.limit) and excluded.get(node) and event.get("status") == "alive":
+                    continue
                 flaps.append(
                     (
                         round(time.monotonic() - start, 1),

@@ -13,18 +13,18 @@ use std::time::Duration;
 use zroute_table::{OwnerIndex, RegionIndex};
 
 pub use self::heartbeats::OVERDUE_LAG;
-use self::heartbeats::{Heartbeats, MemberInfo};
+use self::heartbeats::{Heartbeats, MemberInfo, SuspensionDetector};
 use self::roles::iter_link_roles;
 use crate::durations::{DEATH_BOUND, PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
-use crate::link::{LinkEvent, LinkSet};
+use crate::link::{Link, LinkEvent, LinkSet};
 use crate::network::{ConnectionId, Network};
 use crate::owner_map::OwnerMap;
 use crate::stall_clock::StallClock;
-use crate::state::{Death, Liveness};
+use crate::state::{Death, Liveness, SummaryUpdate};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::Topology;
-use crate::wire::{HeartbeatPacket, ReportedDeath};
+use crate::wire::{HeartbeatPacket, ReportedDeath, Summary};
 
 /// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
 /// of a region's can then share one answer. It is well below the time that a death takes.
@@ -60,6 +60,7 @@ pub(crate) struct FailureDetector {
     clock: StallClock,
     members: OwnerMap<MemberState>,
     heartbeats: Heartbeats,
+    suspensions: SuspensionDetector,
     /// From this time on the node has heard peers for long enough to know who is dead. `NEVER` while it hears none.
     deaths_verified_at: Time,
 }
@@ -74,7 +75,13 @@ impl FailureDetector {
         let mut members = OwnerMap::default();
         members.insert(env.own_index, MemberState { death: None, is_death_unverified: false });
         let own = MemberInfo { index: env.own_index, id: env.id, region, region_name: &env.config.region };
-        Self { clock: StallClock::new(env.now), members, heartbeats: Heartbeats::new(own), deaths_verified_at: NEVER }
+        Self {
+            clock: StallClock::new(env.now),
+            members,
+            heartbeats: Heartbeats::new(own, (env.incarnation >> 12) as u8),
+            suspensions: SuspensionDetector::default(),
+            deaths_verified_at: NEVER,
+        }
     }
 
     pub(crate) fn get_clock(&self) -> &StallClock {
@@ -180,6 +187,31 @@ impl FailureDetector {
         env.timers.schedule(Timer::Heartbeats, env.now);
     }
 
+    /// Compares the neighbor's clock with this node's. Returns whether this node's has stopped for a long pause, which
+    /// the caller then handles. Call it before [`Self::handle_heartbeats`].
+    pub(crate) fn detect_long_suspension(
+        &mut self,
+        env: &mut Environment,
+        links: &LinkSet,
+        connection: ConnectionId,
+        packet: &HeartbeatPacket<'_>,
+    ) -> bool {
+        let Some(peer) = links.get(connection).and_then(|link| link.peer) else { return false };
+        let is_heard = |link: &Link| link.last_hello.is_some_and(|(_, at)| env.now < at + PROBE_TIMEOUT);
+        let hears_other_peer = || links.iter().any(|(other, link)| other != connection && is_heard(link));
+        let Some(suspension) = self.suspensions.observe_packet(env.now, peer.incarnation, packet, hears_other_peer)
+        else {
+            return false;
+        };
+        self.heartbeats.record_suspension(env.now, suspension.lost_time);
+        schedule_liveness(env, env.now);
+        if suspension.is_long {
+            env.counters.host_suspensions += 1;
+            self.clock.record_resumption(env.now);
+        }
+        suspension.is_long
+    }
+
     pub(crate) fn handle_heartbeats(
         &mut self,
         env: &mut Environment,
@@ -198,9 +230,20 @@ impl FailureDetector {
         env.timers.schedule(Timer::Heartbeats, env.now);
     }
 
-    /// Records that this node runs. A heartbeat names no process, so the node must have checked its name.
-    pub(crate) fn record_own_heartbeat(&mut self, now: Time) {
-        self.heartbeats.record_own_heartbeat(now);
+    /// Records that this node runs, and has `summary`. A heartbeat names no process, so the node must have checked its name.
+    pub(crate) fn record_own_heartbeat(&mut self, now: Time, summary: Summary) {
+        self.heartbeats.record_own_heartbeat(now, summary);
+    }
+
+    /// Returns the heartbeats since the last call that name another summary than their members' previous ones.
+    pub(crate) fn take_summary_updates(&mut self, now: Time) -> impl Iterator<Item = SummaryUpdate> {
+        let (members, resume_time) = (&self.members, self.clock.get_resume_time());
+        self.heartbeats.take_summary_changes().map(move |(index, previous_time, summary)| {
+            // A member that returns is confirmed by an answer after this time, and so is each after a long pause.
+            let return_time = now.saturating_sub(MAX_RETURN_ANSWER_AGE);
+            let unchanged_until = previous_time.filter(|_| members[index].death.is_none()).unwrap_or(return_time);
+            SummaryUpdate { index, summary, unchanged_until: unchanged_until.max(resume_time) }
+        })
     }
 
     /// Sends the heartbeats that are due, and if `may_be_early`, those that are due before the next batch.

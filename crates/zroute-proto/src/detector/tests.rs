@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, START};
 use crate::network::ConnectionId;
 use crate::state::Liveness;
 use crate::timers::millis;
-use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
+use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, NamedAge, RosterId};
 
 fn update_detector(fixture: &mut Fixture, elapsed: Duration, hears_peer: bool) -> Vec<DetectorEvent> {
     fixture.run_link_timers(elapsed);
@@ -31,7 +31,10 @@ fn create_neighbor() -> (Fixture, OwnerIndex) {
 
 fn receive_heartbeat(fixture: &mut Fixture) {
     let roster = RosterId { region: xxh3_64(b"far") as u32, digest: 0 };
-    let sections = vec![HeartbeatSection::NamedAges { roster, ages: vec![(NodeId::from_name("peer"), 0)] }];
+    let sections = vec![HeartbeatSection::NamedAges {
+        roster,
+        ages: vec![NamedAge { id: NodeId::from_name("peer"), age: 0, tag: 0, summary: None }],
+    }];
     let delay = DelayReport::default();
     let packet = HeartbeatPacket {
         sent_at_ms: 0,

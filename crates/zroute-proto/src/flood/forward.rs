@@ -68,6 +68,15 @@ impl Flooder {
         }
     }
 
+    /// Returns the priority of a valid live transaction, and records it if it is a stop.
+    pub(super) fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
+        let priority = Priority::from_transaction(transaction);
+        if let Priority::Stop(_) = priority {
+            self.live_stops.push((origin, transaction.header.get_versions().end));
+        }
+        priority
+    }
+
     /// Forwards a valid live transaction that sync has delivered first, if it is a stop. Under overload the neighbors'
     /// fetches are slow. It cannot circulate, since it goes up only from below, and otherwise only down.
     pub(super) fn forward_merged_stop(
@@ -78,7 +87,7 @@ impl Flooder {
         origin: OwnerIndex,
         source: ConnectionId,
     ) {
-        if let priority @ Priority::Stop(_) = Priority::from_transaction(transaction) {
+        if let priority @ Priority::Stop(_) = self.classify_live_transaction(transaction, origin) {
             let mut path = Path::new(cx, Class::Live, Some(origin), Some(source));
             path.is_down_only = cx.links.get(source).and_then(Link::get_direction) != Some(Direction::Down);
             self.queue_live_item(cx, item, priority, Some(origin), &path);

@@ -20,6 +20,8 @@ mod validation;
 
 use std::collections::BTreeMap;
 
+use zroute_table::OwnerIndex;
+
 use self::bulk::BulkQueue;
 use self::duplicates::DuplicateTransactions;
 use self::offers::Offers;
@@ -61,11 +63,17 @@ pub(crate) struct Flooder {
     duplicates: DuplicateTransactions,
     /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
     bulk_received_at: Option<Time>,
+    /// The owners and version ends of the live transactions that have been forwarded at the priority of stops.
+    live_stops: Vec<(OwnerIndex, u64)>,
 }
 
 impl Flooder {
     pub(crate) fn get_last_bulk_time(&self) -> Option<Time> {
         self.bulk_received_at
+    }
+
+    pub(crate) fn drain_live_stops(&mut self) -> impl Iterator<Item = (OwnerIndex, u64)> {
+        self.live_stops.drain(..)
     }
 
     pub(crate) fn handle_link_event(&mut self, cx: &mut Context<'_>, event: LinkEvent) {

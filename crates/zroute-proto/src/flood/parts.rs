@@ -22,7 +22,7 @@ use crate::limits::{MAX_COMPRESSED_PENDING_BYTES, MAX_OWNER_PENDING_BYTES, PART_
 use crate::network::ConnectionId;
 use crate::rejection::{InputError, RejectionReason};
 use crate::replicas::UnvalidatedTransaction;
-use crate::state::{Class, Priority};
+use crate::state::Class;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
@@ -168,7 +168,8 @@ impl Flooder {
         if class == Class::Bulk {
             return self.forward_bulk_transaction(cx, &transaction.header, item, origin, source);
         }
-        self.forward_item(cx, &item, class, Priority::from_transaction(transaction), Some(origin), source);
+        let priority = self.classify_live_transaction(transaction, origin);
+        self.forward_item(cx, &item, class, priority, Some(origin), source);
     }
 
     pub(super) fn forward_bulk_transaction(

@@ -53,6 +53,15 @@ fn can_progress(cx: &Context<'_>, member: &OwnerState) -> bool {
     member.is_established && !member.is_deferred() && cx.topology.get_graph().has_working_path(member.index)
 }
 
+fn require_confirmations(cx: &mut Context<'_>) {
+    for index in cx.replicas.list_indexes() {
+        if index != cx.env.own_index && cx.replicas[index].is_alive() {
+            cx.replicas.require_confirmation(cx.env, index, cx.env.now);
+        }
+    }
+    cx.replicas.clear_witnessed();
+}
+
 impl Lifecycle {
     /// Starts [`ANSWER_TIMEOUT`] for the owners that the node asks during its recovery, and cancels it for those that
     /// have answered, died or restarted.
@@ -77,15 +86,16 @@ impl Lifecycle {
         if self.state.get_phase() == Phase::Ready {
             cx.replicas.freeze_visibility();
         }
-        for index in cx.replicas.list_indexes() {
-            if index != cx.env.own_index && cx.replicas[index].is_alive() {
-                cx.replicas.require_confirmation(cx.env, index, cx.env.now);
-            }
-        }
-        cx.replicas.clear_witnessed();
+        require_confirmations(cx);
         self.query_start_times.clear();
         self.catch_up = (self.state.get_phase() != Phase::Joining).then(|| CatchUp::begin(cx));
         cx.env.timers.schedule(Timer::Startup, cx.env.now);
+    }
+
+    /// Handles a long pause that the clock has not counted. The last renewal of a fresh table is then still valid, so
+    /// the table must not be frozen. Each owner is masked until it answers.
+    pub(crate) fn handle_long_suspension(&mut self, cx: &mut Context<'_>) {
+        if self.state.is_fresh() { require_confirmations(cx) } else { self.handle_long_pause(cx) }
     }
 
     /// Adds the owners that the node has found since `started_at`. Returns whether it should wait for more.

@@ -69,7 +69,7 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
             let cx = &mut Context { env, topology, detector, replicas };
             lifecycle.observe_own_entry(cx, &create_entry("local", "home", 9));
             if age_ms.is_some() {
-                namesake.detector.record_own_heartbeat(cx.env.now);
+                namesake.detector.record_own_heartbeat(cx.env.now, Default::default());
             }
             let answered_at = cx.env.now + millis(age_ms.unwrap_or(0));
             if namesake.detector.has_current_heartbeat(answered_at, namesake.env.own_index) {

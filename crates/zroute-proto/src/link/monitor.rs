@@ -12,8 +12,11 @@ use crate::environment::Environment;
 use crate::network::Network;
 use crate::stall_clock::StallClock;
 use crate::timers::{NEVER, Time, Timer, millis};
+use crate::wire::Load;
 
 const PROBE_INTERVAL: Duration = millis(100);
+/// Added to the round trip by which a sender retains datagrams, while either end has a backlog.
+const BACKLOG_DELAY: Duration = millis(200);
 
 impl Link {
     fn needs_reply(&self, now: Time) -> bool {
@@ -50,7 +53,10 @@ impl LinkSet {
         let (mut hello_links, mut lossy_link) = (SmallVec::<[_; 8]>::new(), None);
         for (&connection, link) in rotate_links(now, self.links.iter_mut()) {
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
-            env.counters.retransmitted_datagrams += link.sender.run_timers(now, link.rtt.get(), &mut send) as u64;
+            // A request waits in the backlog of either end, and so does the report of congestion that would prolong repair.
+            let has_backlog = self.load != Load::Normal || link.peer.is_some_and(|peer| peer.load != Load::Normal);
+            let repair_rtt = link.rtt.get() + if has_backlog { BACKLOG_DELAY } else { Duration::ZERO };
+            env.counters.retransmitted_datagrams += link.sender.run_timers(now, repair_rtt, &mut send) as u64;
             link.receiver.run_timers(now, link.rtt.get(), &mut send);
             if link.sender.poll_shed_announcement(now) {
                 self.link_events.push_back(LinkEvent::ItemsShed(connection));

@@ -111,7 +111,10 @@ impl LinkSet {
             self.announce_root();
             env.timers.schedule(Timer::Peering, now);
         }
-        let replay_from = self.parent_heard_at.max(now.saturating_sub(4 * HELLO_INTERVAL));
+        // A starved parent can still hold any recent item, however recently it has been heard.
+        let has_starved_uplink = uplinks.iter().any(|(.., connection)| self.links[connection].is_starved());
+        let heard_at = if has_starved_uplink { Time::ZERO } else { self.parent_heard_at };
+        let replay_from = heard_at.max(now.saturating_sub(4 * HELLO_INTERVAL));
         let (mut deadline, mut has_parent) = (NEVER, false);
         for (position, (.., connection)) in uplinks.iter().enumerate() {
             let link = self.links.get_mut(connection).expect("the connection was just listed");

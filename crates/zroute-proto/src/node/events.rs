@@ -50,7 +50,13 @@ impl Node {
             WriterEvent::Committed { transaction, encoded, class } => self.with_flooder(|flooder, cx| {
                 flooder.forward_transaction(cx, &transaction, encoded, class, own_index, None)
             }),
-            WriterEvent::Announced(notice) => self.flood_notice(&notice, id, None),
+            WriterEvent::Unrouted { end, class } => self.with_stops(|stops, _| stops.record_own_stop(end, class)),
+            WriterEvent::Announced(notice) => {
+                if matches!(notice, Notice::EpochOpened { .. }) {
+                    self.stops.record_inherited_stops(&self.env, &self.replicas);
+                }
+                self.flood_notice(&notice, id, None)
+            }
             WriterEvent::RecoveryNeeded { peer, request } => {
                 let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, true));
                 self.writer.set_recovery_link(self.env.now, connection);

@@ -61,9 +61,7 @@ impl Node {
             Ok(Datagram::Tail { next_sequence }) => self.links.handle_tail(&mut self.env, connection, next_sequence),
             // A link that may deliver no rows must keep no owner alive.
             Ok(Datagram::Heartbeats(_)) if !self.links.has_received_padding(connection) => {}
-            Ok(Datagram::Heartbeats(packet)) => {
-                self.detector.handle_heartbeats(&mut self.env, &self.links, connection, &packet)
-            }
+            Ok(Datagram::Heartbeats(packet)) => self.handle_heartbeats(connection, &packet),
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
             Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
             Ok(Datagram::Congestion(report)) => self.links.handle_congestion(&mut self.env, connection, report),

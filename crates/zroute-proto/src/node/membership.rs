@@ -160,6 +160,7 @@ impl Node {
         self.replicas.remove_owner(index);
         self.topology.remove_member(index);
         self.detector.remove_member(index);
+        self.with_stops(|stops, _| stops.remove_owner(index));
     }
 
     fn remove_unused_regions(&mut self) {

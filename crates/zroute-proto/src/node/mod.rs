@@ -6,6 +6,7 @@
 mod commands;
 mod events;
 mod fencing;
+mod heartbeats;
 mod inputs;
 mod membership;
 mod mutes;
@@ -31,6 +32,7 @@ use crate::rate_limiter::MemberLimiters;
 use crate::rejection::RejectionReason;
 use crate::replicas::{ReplicaStore, StagedSlice};
 use crate::state::LifecycleState;
+use crate::stops::StopTracker;
 use crate::sync::Synchronizer;
 use crate::timers::{NEVER, Time, Timer};
 use crate::topology::Topology;
@@ -46,6 +48,7 @@ pub struct Node {
     detector: FailureDetector,
     replicas: ReplicaStore,
     flooder: Flooder,
+    stops: StopTracker,
     sync: Synchronizer,
     writer: LocalWriter,
     lifecycle: Lifecycle,
@@ -76,6 +79,7 @@ impl Node {
         // Forwarding precedes all other work, since every node below this one waits for it.
         self.links.flush_live_items(&mut self.env, network);
         self.apply_live_transactions();
+        self.check_stops();
         self.run_link_timers(network);
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);
@@ -145,13 +149,6 @@ impl Node {
             self.with_topology(|topology, cx| topology.update_standby(cx, network));
         }
         self.dispatch_events();
-    }
-
-    fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
-        if self.get_state().is_joined() {
-            self.detector.record_own_heartbeat(self.env.now);
-        }
-        self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
     }
 
     fn apply_live_transactions(&mut self) {

@@ -10,11 +10,12 @@ use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
 use crate::environment::Environment;
 use crate::flood::Flooder;
-use crate::lifecycle::{Lifecycle, OwnRows};
+use crate::lifecycle::{self, Lifecycle, OwnRows};
 use crate::link::LinkSet;
 use crate::log::Damage;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
+use crate::stops::StopTracker;
 use crate::stored_member::StoredMember;
 use crate::sync::{HolderCheck, Synchronizer};
 use crate::timers::{Time, Timer};
@@ -69,6 +70,7 @@ impl Node {
             links: LinkSet::new(&env),
             topology: Topology::new(&env, unix_time_us, boot_id, &regions, contacts.unwrap_or_default()),
             detector: FailureDetector::new(&env, replicas[own_index].region),
+            stops: StopTracker::new(&env, &replicas),
             replicas,
             flooder: Flooder::default(),
             sync: Synchronizer::new(env.rng.random_range(0..1 << 40)),
@@ -99,13 +101,18 @@ impl Node {
         self.env.now += gap;
         self.env.pass_budget.observe_gap(gap);
         if self.detector.observe_gap(self.env.now, gap) && self.topology.count_members() > 1 {
-            self.detector.handle_long_pause(self.env.now, &self.topology);
-            // Neighbors of higher rank consider this node dead, and would find it only by a probe.
-            self.topology.restart_search();
-            self.sync.restart_holder_check();
-            self.with_lifecycle(Lifecycle::handle_long_pause);
-            self.dispatch_events();
+            self.handle_long_pause(Lifecycle::handle_long_pause);
         }
+    }
+
+    /// Handles the end of a pause during which the neighbors have withdrawn this node. `catch_up` is the lifecycle's part.
+    pub(super) fn handle_long_pause(&mut self, catch_up: fn(&mut Lifecycle, &mut lifecycle::Context<'_>)) {
+        self.detector.handle_long_pause(self.env.now, &self.topology);
+        // Neighbors of higher rank consider this node dead, and would find it only by a probe.
+        self.topology.restart_search();
+        self.sync.restart_holder_check();
+        self.with_lifecycle(catch_up);
+        self.dispatch_events();
     }
 
     pub(super) fn advance_startup(&mut self) {

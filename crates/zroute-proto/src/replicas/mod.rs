@@ -11,6 +11,7 @@ mod later_epochs;
 mod lost_state;
 mod membership;
 mod merge;
+mod missing_stops;
 mod overflow;
 mod own_rows;
 mod owner_state;

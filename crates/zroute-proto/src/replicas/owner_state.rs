@@ -97,6 +97,8 @@ pub(crate) struct OwnerState {
     pub is_witnessed: bool,
     /// The node's start waits for this owner.
     pub is_awaited: bool,
+    /// The owner's heartbeats prove a stop that is overdue here.
+    pub lacks_stop: bool,
     /// The failure detector's last verdict.
     pub liveness: Liveness,
     pub visibility: Visibility,
@@ -140,6 +142,7 @@ impl OwnerState {
             death_epoch: None,
             is_witnessed: false,
             is_awaited: false,
+            lacks_stop: false,
             liveness,
             visibility: Visibility::HIDDEN,
             drain: DrainState::default(),

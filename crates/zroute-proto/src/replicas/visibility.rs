@@ -31,6 +31,8 @@ pub enum UnroutableReason {
     Drained,
     /// The owner has returned, and this node is fetching what it missed.
     CatchingUp,
+    /// The owner's heartbeats prove a stop that has not arrived in time.
+    MissingStop,
 }
 
 impl UnroutableReason {
@@ -159,8 +161,10 @@ impl OwnerState {
             Some(UnroutableReason::Drained)
         } else if self.has_unmonitored_routes() {
             Some(UnroutableReason::OwnerStarting)
+        } else if !self.is_current() {
+            Some(UnroutableReason::CatchingUp)
         } else {
-            (!self.is_current()).then_some(UnroutableReason::CatchingUp)
+            self.lacks_stop.then_some(UnroutableReason::MissingStop)
         }
     }
 
@@ -191,7 +195,7 @@ impl OwnerState {
             may_lack_rows: self.may_be_alive()
                 && self.shows_rows()
                 && may_have_rows
-                && (!self.is_current() || self.has_unmonitored_routes()),
+                && (!self.is_current() || self.lacks_stop || self.has_unmonitored_routes()),
             is_purged: self.is_purged,
             min_routable_version: self.replica.epoch.min_routable_version,
         }

@@ -15,7 +15,45 @@ pub struct RosterId {
     pub digest: u32,
 }
 
-/// A part of a [`HeartbeatPacket`]. An age is a one-byte upper bound on the time since a member last ran.
+/// What a member had committed at the time of a heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// No change from this version on has unrouted a row.
+    pub stop_end: u64,
+    /// Counts, modulo 2^16 and from a random value, the transactions below `stop_end` that the process has flooded at the
+    /// priority of stops, and the bulk ones that have unrouted a row.
+    #[serde(with = "postcard::fixint::le")]
+    pub stop_count: u16,
+    /// Present for the first stops of a process, of which a receiver may have had no earlier summary.
+    pub origin: Option<StopOrigin>,
+}
+
+/// The stops of a [`Summary`], from the start of its process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopOrigin {
+    /// The end of the stops that the process has not committed itself.
+    pub inherited_end: u64,
+    /// The end of the first transaction that it has flooded at the priority of stops.
+    pub first_end: u64,
+    /// The number of those transactions. It has committed no other stop.
+    pub live_count: u8,
+}
+
+/// A member's heartbeat in [`HeartbeatSection::NamedAges`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedAge {
+    /// The member.
+    pub id: NodeId,
+    /// Its age.
+    pub age: u8,
+    /// Its tag.
+    pub tag: u8,
+    /// The summary that `tag` names, if it is new or requested.
+    pub summary: Option<Summary>,
+}
+
+/// A part of a [`HeartbeatPacket`]. An age is a one-byte upper bound on the time since a member last ran. A tag is a byte
+/// that names the [`Summary`] which the member had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HeartbeatSection<'a> {
     /// The ages of consecutive members.
@@ -24,22 +62,32 @@ pub enum HeartbeatSection<'a> {
         roster: RosterId,
         /// Position of the first member.
         first_position: u16,
-        /// One for each member. 255 means that the sender has none.
+        /// An age and a tag for each member. The age 255 means that the sender has none.
         #[serde(serialize_with = "crate::encoding::serialize_bytes")]
         ages: &'a [u8],
+        /// The new or requested summaries, in ascending order of their members' offsets from `first_position`.
+        summaries: Vec<(u8, Summary)>,
     },
     /// Ages with ids, for a few members or for a receiver with another roster.
     NamedAges {
         /// The sender's roster.
         roster: RosterId,
         /// Members and their ages.
-        ages: Vec<(NodeId, u8)>,
+        ages: Vec<NamedAge>,
     },
     /// Asks for heartbeats that are overdue at the sender. With no bit set, it only reports the sender's roster.
     Request {
         /// The sender's roster.
         roster: RosterId,
         /// One bit for each position, the lowest first, without trailing zero bytes.
+        #[serde(serialize_with = "crate::encoding::serialize_bytes")]
+        positions: &'a [u8],
+    },
+    /// Asks once for heartbeats with their summaries, of which the sender has only the tags.
+    SummaryRequest {
+        /// The sender's roster.
+        roster: RosterId,
+        /// As in `Request`.
         #[serde(serialize_with = "crate::encoding::serialize_bytes")]
         positions: &'a [u8],
     },

@@ -39,6 +39,7 @@ struct LoggedTransaction {
     changes: ChangeStream,
     /// It only stops or deletes rows, so it is in the live class whatever else the owner writes.
     is_urgent: bool,
+    unroutes_row: bool,
     publication: Publication,
 }
 
@@ -86,13 +87,21 @@ pub(super) struct LogState {
 }
 
 impl LogState {
-    pub(super) fn push(&mut self, encoded: Bytes, header: TransactionHeader, changes: ChangeStream, is_urgent: bool) {
+    pub(super) fn push(
+        &mut self,
+        encoded: Bytes,
+        header: TransactionHeader,
+        changes: ChangeStream,
+        is_urgent: bool,
+        unroutes_row: bool,
+    ) {
         self.pending_bytes += changes.count_bytes();
         self.queued.push(LoggedTransaction {
             encoded,
             header,
             changes,
             is_urgent,
+            unroutes_row,
             publication: Publication::AfterSync,
         });
     }
@@ -282,6 +291,8 @@ impl LocalWriter {
         }
         let class = if is_live { Class::Live } else { Class::Bulk };
         self.writer_events.push_back(WriterEvent::Committed { transaction: transaction.clone(), encoded, class });
+        let end = logged.header.get_versions().end;
+        self.writer_events.extend(logged.unroutes_row.then_some(WriterEvent::Unrouted { end, class }));
         // The client waits for this, so it does not queue behind other owners' bulk transactions.
         match &logged.changes {
             ChangeStream::Decompressed(_) => {

@@ -100,6 +100,11 @@ pub(crate) enum WriterEvent {
         encoded: Bytes,
         class: Class,
     },
+    /// The last committed transaction, which ends at the version `end`, has unrouted a row.
+    Unrouted {
+        end: u64,
+        class: Class,
+    },
     /// A notice is to be flooded.
     Announced(Notice),
     /// `peer` is to be asked for this node's rows. Report the link with [`LocalWriter::set_recovery_link`].

@@ -74,6 +74,8 @@ pub(super) struct Plan {
     is_limited: bool,
     /// Some such change adds a row, or makes one larger.
     has_limited_growth: bool,
+    /// Some change unroutes a running row.
+    unroutes_row: bool,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
     /// [`LocalWriter::must_date_repeats`], once a change has needed it.
@@ -274,6 +276,7 @@ impl LocalWriter {
             (old_row, _) => old_row.is_none(),
         };
         plan.is_limited |= is_limited;
+        plan.unroutes_row |= old_row.is_some_and(|(state, _)| state == State::Running as u8) && !change.is_routable();
         plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
         plan.push_change(change, new);
     }
@@ -470,7 +473,13 @@ impl LocalWriter {
         is_urgent: bool,
         write_time_ms: u64,
     ) {
-        let mut plan = Plan { base: self.get_plan_base(cx), growth, is_limited: !is_urgent, ..Plan::default() };
+        let mut plan = Plan {
+            base: self.get_plan_base(cx),
+            growth,
+            is_limited: !is_urgent,
+            unroutes_row: is_urgent,
+            ..Plan::default()
+        };
         changes.iter().for_each(|change| plan.push_change(&change, PendingRow::new(0, &change)));
         self.queue_plan(cx, plan, write_time_ms);
     }
@@ -478,7 +487,7 @@ impl LocalWriter {
     fn queue_plan(
         &mut self,
         cx: &mut Context<'_>,
-        Plan { full_transactions, changes, rows, block, growth, is_limited, has_health, .. }: Plan,
+        Plan { full_transactions, changes, rows, block, growth, is_limited, unroutes_row, has_health, .. }: Plan,
         write_time_ms: u64,
     ) {
         if rows.is_empty() {
@@ -508,7 +517,7 @@ impl LocalWriter {
                 write_time_ms,
                 changes: pieces.clone(),
             });
-            self.log.push(encoded, header, changes.into_stream(), !is_limited);
+            self.log.push(encoded, header, changes.into_stream(), !is_limited, unroutes_row);
         }
     }
 

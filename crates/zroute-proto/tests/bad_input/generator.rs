@@ -259,10 +259,20 @@ impl<'a> Generator<'a> {
     fn draw_heartbeats<'b>(&mut self, bytes: &'b [u8]) -> HeartbeatPacket<'b> {
         let region = xxh3_64(self.choose(&["nrt", "syd"]).as_bytes()) as u32;
         let roster = RosterId { region, digest: self.draw_id().0 as u32 };
+        let origin =
+            StopOrigin { inherited_end: self.draw_number(), first_end: self.draw_number(), live_count: self.draw() };
+        let origin = self.draw::<bool>().then_some(origin);
+        let summary = Summary { stop_end: self.draw_number(), stop_count: self.draw(), origin };
+        let (first_position, summaries) = (self.draw_number() as u16, vec![(self.draw_below(4), summary)]);
+        let (id, summary) = (self.draw_id(), self.draw::<bool>().then_some(summary));
         let sections = vec![
-            HeartbeatSection::Ages { roster, first_position: self.draw_number() as u16, ages: bytes },
-            HeartbeatSection::NamedAges { roster, ages: vec![(self.draw_id(), self.draw())] },
+            HeartbeatSection::Ages { roster, first_position, ages: bytes, summaries },
+            HeartbeatSection::NamedAges {
+                roster,
+                ages: vec![NamedAge { id, age: self.draw(), tag: self.draw(), summary }],
+            },
             HeartbeatSection::Request { roster, positions: bytes },
+            HeartbeatSection::SummaryRequest { roster, positions: bytes },
         ];
         let (sent_at_ms, echo_ms) = (self.draw_number(), self.draw::<bool>().then(|| self.draw_number()));
         let delay = DelayReport { excess_ms: self.draw_number() as u16, hop_count: self.draw() };

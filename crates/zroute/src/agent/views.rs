@@ -38,6 +38,7 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
             UnroutableReason::OverBudget(_)
             | UnroutableReason::Masked
             | UnroutableReason::CatchingUp
+            | UnroutableReason::MissingStop
             | UnroutableReason::OwnerRecovering
             | UnroutableReason::OwnerStarting,
         ) => Verdict::Masked,
@@ -169,6 +170,7 @@ impl Driver {
             Some(UnroutableReason::OverBudget(budget)) => {
                 Some(format!("changes of {} exceed the budget for {budget}", member.node))
             }
+            Some(UnroutableReason::MissingStop) => Some(format!("a stop by {} has not arrived", member.node)),
             Some(UnroutableReason::OwnerStarting) => {
                 Some(format!("the agent of {} has not ended its start", member.node))
             }

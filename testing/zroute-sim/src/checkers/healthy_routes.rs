@@ -8,10 +8,13 @@ use zroute_table::State;
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::health::STABILITY_WINDOW;
+use crate::history::WriteRecord;
 use crate::view::OwnerView;
 
 /// Time after an unmute by which an undisturbed fleet routes to the owner again.
 const UNMUTE_LIMIT: Duration = Duration::from_secs(2);
+/// No node masks an owner for a stop that is younger than this.
+const MIN_STOP_DELAY: Duration = Duration::from_millis(1400);
 
 pub(super) struct HealthyRouteChecker;
 
@@ -31,6 +34,16 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
     Ok(())
 }
 
+/// Whether a stop by `owner` may be overdue somewhere, because a recent fault has kept it from flooding.
+fn may_lack_stop(evidence: &Evidence, owner: HostIndex) -> bool {
+    let (history, start) = (&evidence.owners[owner], evidence.now - STABILITY_WINDOW);
+    let is_stop =
+        |&(key, revision): &(usize, usize)| history.keys[key].revisions[revision].state != Some(State::Running);
+    let is_overdue = |write: &WriteRecord| write.end_time < evidence.now - MIN_STOP_DELAY;
+    !evidence.health.is_undisturbed_since(start)
+        && history.writes.iter().any(|write| is_overdue(write) && write.changes.iter().any(is_stop))
+}
+
 /// Whether `observer` may mask `owner`, if that is alive and both are stably connected.
 fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> bool {
     let (history, start) = (&evidence.owners[owner], evidence.now - STABILITY_WINDOW);
@@ -39,6 +52,7 @@ fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> 
     let unmute_start = if is_undisturbed { evidence.now - UNMUTE_LIMIT } else { start };
     !evidence.is_write_ordered(owner, evidence.now)
         || history.load_end > start
+        || (evidence.get_view(observer, owner).lacks_stop && may_lack_stop(evidence, owner))
         || evidence.was_muted_since(observer, owner, unmute_start)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
-use zroute_proto::{ChangeSetBuilder, Node, Tuning, Write};
+use zroute_proto::{ChangeSetBuilder, Node, Tuning, UnroutableReason, Write};
 use zroute_table::State;
 
 use super::driver::Driver;
@@ -113,8 +113,10 @@ pub struct OverloadReport {
     pub socket_drop_count: u64,
     /// The times that a node unrouted a healthy member.
     pub flap_count: u64,
-    /// The most nodes that were not fresh, or masked an owner, at the end of one second.
+    /// The most nodes that were not fresh, or masked an owner for another reason than a missing stop, at the end of one second.
     pub stale_count: usize,
+    /// The times that a node masked an owner because one of its stops was overdue.
+    pub overdue_stop_count: u64,
 }
 
 /// Writes single rows at exponentially distributed intervals for one second. `cumulative_weights` is by owner.
@@ -171,6 +173,11 @@ fn count_changes(driver: &Driver) -> u64 {
 
 fn count_flaps(driver: &Driver) -> u64 {
     driver.sum_counter("member_deaths")
+}
+
+fn is_stale(node: &Node) -> bool {
+    let members = node.iter_members().filter(|member| member.unroutable_reason == Some(UnroutableReason::MissingStop));
+    !node.is_fresh() || node.get_status().incomplete_owner_count > members.count()
 }
 
 fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {
@@ -246,8 +253,7 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
         let (mean, busiest) =
             (percents.iter().sum::<f64>() / host_count as f64, percents.iter().copied().fold(0.0, f64::max));
         let nodes = driver.fleet.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node));
-        let stale =
-            nodes.filter(|node: &&Node| !node.is_fresh() || node.get_status().incomplete_owner_count > 0).count();
+        let stale = nodes.filter(|node| is_stale(node)).count();
         throughputs.push((count_changes(&driver) - previous_change_count) / host_count as u64);
         stale_count = stale_count.max(stale);
         let totals = collect_totals(&driver).into_iter().zip(previous_totals);
@@ -267,6 +273,8 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
     report(&format!("{} writes were refused", driver.refused_write_count.unwrap_or(0)));
     report(&format!("p99 by second: {tails:.1?}"));
     report(&format!("stops: p99 {:.1?}, maximum {max_stop_delay:.1?}", recorder.get_stop_delay(99)));
+    let overdue_stop_count = driver.sum_counter("overdue_stops");
+    report(&format!("{overdue_stop_count} masks for overdue stops"));
     report(&format!("{flap_count} route flaps; tables equal {convergence_time:.1?} after the last change"));
     Ok(OverloadReport {
         tails,
@@ -276,5 +284,6 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
         socket_drop_count,
         flap_count,
         stale_count,
+        overdue_stop_count,
     })
 }

@@ -28,7 +28,7 @@ fn assert_only_ordinary_changes_wait(report: &OverloadReport) {
 }
 
 fn assert_stops_and_recovery_are_prompt(report: &OverloadReport) {
-    assert_eq!((report.flap_count, report.stale_count), (0, 0));
+    assert_eq!((report.flap_count, report.stale_count, report.overdue_stop_count), (0, 0, 0));
     assert!(report.max_stop_delay < Duration::from_secs(2), "{report:?}");
     assert!(report.throughputs[OVERLOAD].iter().all(|change_count| *change_count > RATE / 2), "{report:?}");
     assert!(report.tails[OVERLOAD.end + 5] < 2 * report.tails[0], "{report:?}");
@@ -66,6 +66,7 @@ fn stops_beyond_the_link_capacity_cause_no_congestion_collapse() {
     let report = run_overload(2 * RATE, "--link-megabits 10");
     assert!(report.max_stop_delay > Duration::from_secs(2), "the stops do not exceed the capacity: {report:?}");
     assert_eq!((report.flap_count, report.stale_count), (0, 0));
+    assert!(report.overdue_stop_count > 0, "no node has noticed the missing stops: {report:?}");
     // Without rate control of the stops, the links drop over 1,000,000 packets, most of them retransmissions.
     assert!(report.link_drop_count < 200_000, "{report:?}");
 }

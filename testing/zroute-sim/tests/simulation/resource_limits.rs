@@ -20,6 +20,7 @@ fn run_overload(limits: &str) -> (OverloadReport, Duration) {
 fn ample_resources_drop_and_delay_nothing() {
     let (report, tail) = run_overload("");
     assert_eq!((report.link_drop_count, report.socket_drop_count, report.flap_count, report.stale_count), (0, 0, 0, 0));
+    assert_eq!(report.overdue_stop_count, 0);
     assert!(tail < Duration::from_millis(100), "{tail:?}");
 }
 

@@ -1,14 +1,14 @@
 //! What one connection carries of heartbeats, and when.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::clock::{LinkClock, Millis, to_millis};
+use super::clock::{LinkClock, Millis, PacketClock, to_millis};
 use super::delay::LinkDelay;
-use super::table::{HeartbeatTable, NAMED_AGE_BYTES};
+use super::packer::Packer;
+use super::table::{HeartbeatTable, NO_AGE};
 use crate::durations::PROBE_TIMEOUT;
-use crate::network::MAX_DATAGRAM_BYTES;
-use crate::wire::{Datagram, DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
+use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
 
 /// Intervals of [`Cadence::Up`] and [`Cadence::Down`].
 pub(super) const UP_INTERVAL: Millis = 125;
@@ -18,14 +18,15 @@ const MIN_RELAY_INTERVAL: Millis = 20;
 /// Least time between two requests or replies on a link.
 pub(super) const MIN_REPAIR_INTERVAL: Millis = 100;
 /// Replies on one link stay below this rate, since an overload makes all heartbeats overdue.
-const REPLY_BYTES_PER_MILLISECOND: usize = 4;
+const REPLY_BYTES_PER_MILLISECOND: usize = 8;
+/// The same for requested summaries, of which a start needs all.
+const SUMMARY_BYTES_PER_MILLISECOND: usize = 64;
+/// A reply with up to this many heartbeats has their summaries, which would delay a larger one.
+const MAX_SUMMARIZED_REPLIES: usize = 32;
 /// A request is repeated in each round, and holds for a little longer than one.
 const REQUEST_LIFETIME: Millis = 700;
-/// An otherwise idle link carries a packet this often, which keeps the drift of its clock offset negligible.
-const ECHO_INTERVAL: Millis = 30_000;
-/// Bounds on the bytes of a datagram outside its sections, and of a section outside its members.
-const PACKET_OVERHEAD_BYTES: usize = 36;
-const SECTION_OVERHEAD_BYTES: usize = 14;
+/// An otherwise idle link carries a packet this often, so that its neighbor can be a witness of a suspension.
+pub(super) const ECHO_INTERVAL: Millis = 3000;
 
 /// The heartbeats that a link carries unrequested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,8 +71,11 @@ pub(super) struct Poll<'a> {
     pub overdue: &'a [Vec<u8>],
     pub has_overdue_grown: bool,
     /// The ages of each region at `now`, which the first link that sends them encodes for all.
-    pub ages: &'a [OnceCell<Vec<u8>>],
+    pub ages: &'a [OnceCell<Vec<[u8; 2]>>],
 }
+
+/// A region index, and the result of [`HeartbeatTable::encode_ages`].
+type RegionAges = (usize, Vec<[u8; 2]>);
 
 #[derive(Debug)]
 struct Request {
@@ -88,6 +92,11 @@ pub(super) struct HeartbeatLink {
     pub delay: LinkDelay,
     /// The neighbor's requests, by region index.
     requests: BTreeMap<usize, Request>,
+    /// The neighbor's unanswered requests for summaries, by region index, and the earliest time of the next answer.
+    summary_requests: BTreeMap<usize, (RosterId, Vec<u8>)>,
+    next_summaries_at: Millis,
+    /// Regions of which the neighbor has named a summary that this node lacks, since the last packet to it.
+    incomplete_regions: BTreeSet<usize>,
     /// Regions for which the neighbor has used another roster since the last packet to it.
     mismatched_regions: Vec<usize>,
     /// The neighbor needs an echo, and then all heartbeats, since it has dropped the earlier ones.
@@ -104,44 +113,15 @@ pub(super) struct HeartbeatLink {
     next_reply_at: Millis,
 }
 
-/// Fills datagrams with sections.
-struct Packer<'a, F> {
-    packet: HeartbeatPacket<'a>,
-    length: usize,
-    total_length: usize,
-    send: F,
-}
-
-impl<'a, F: FnMut(&[u8])> Packer<'a, F> {
-    fn push_section(&mut self, section: HeartbeatSection<'a>) {
-        let length = SECTION_OVERHEAD_BYTES
-            + match &section {
-                HeartbeatSection::Ages { ages: bytes, .. } | HeartbeatSection::Request { positions: bytes, .. } => {
-                    bytes.len()
-                }
-                HeartbeatSection::NamedAges { ages, .. } => ages.len() * NAMED_AGE_BYTES,
-            };
-        if PACKET_OVERHEAD_BYTES + self.length + length > MAX_DATAGRAM_BYTES {
-            self.send_packet(true);
-        }
-        (self.length, self.total_length) = (self.length + length, self.total_length + length);
-        self.packet.sections.push(section);
-    }
-
-    fn send_packet(&mut self, is_continued: bool) {
-        let packet =
-            HeartbeatPacket { is_continued, sections: std::mem::take(&mut self.packet.sections), ..self.packet };
-        (self.send)(&Datagram::Heartbeats(packet).encode());
-        self.length = 0;
-    }
-}
-
 impl HeartbeatLink {
     pub(super) fn new(now: Millis) -> Self {
         Self {
             clock: LinkClock::default(),
             delay: LinkDelay::default(),
             requests: BTreeMap::new(),
+            summary_requests: BTreeMap::new(),
+            next_summaries_at: now,
+            incomplete_regions: BTreeSet::new(),
             mismatched_regions: Vec::new(),
             needs_echo: true,
             needs_request: true,
@@ -154,18 +134,31 @@ impl HeartbeatLink {
         }
     }
 
-    /// Returns a lower bound on the time at which `packet` was sent, if the link's clock is known.
-    pub(super) fn handle_timestamps(&mut self, now: Millis, packet: &HeartbeatPacket<'_>) -> Option<Millis> {
+    pub(super) fn handle_timestamps(&mut self, now: Millis, packet: &HeartbeatPacket<'_>) {
         self.needs_echo |= packet.needs_echo || !self.clock.has_echo();
-        self.clock
-            .convert_send_time(now, packet)
-            .inspect(|sent_at| self.delay.record_packet(now, *sent_at, packet.delay))
+        self.clock.record_packet(now, packet);
+        if let Some(clock) = self.clock.get_packet_clock() {
+            self.delay.record_packet(now, clock.get_send_time(), packet.delay);
+        }
+    }
+
+    /// Returns the clock of the last packet, if the link's offset is known.
+    pub(super) fn get_packet_clock(&self) -> Option<PacketClock<'_>> {
+        self.clock.get_packet_clock()
     }
 
     pub(super) fn handle_request(&mut self, now: Millis, region: usize, roster: RosterId, positions: &[u8]) {
         let request =
             Request { roster, positions: positions.into(), expires_at: now + REQUEST_LIFETIME, replied: None };
         self.requests.insert(region, request);
+    }
+
+    pub(super) fn handle_summary_request(&mut self, region: usize, roster: RosterId, positions: &[u8]) {
+        self.summary_requests.insert(region, (roster, positions.into()));
+    }
+
+    pub(super) fn record_missing_summary(&mut self, region: usize) {
+        self.incomplete_regions.insert(region);
     }
 
     pub(super) fn record_mismatch(&mut self, region: usize) {
@@ -195,7 +188,7 @@ impl HeartbeatLink {
     }
 
     /// Returns the ages that answer the neighbor's requests, if any is new. Otherwise returns when to try again.
-    fn collect_replies(&mut self, now: Millis, table: &HeartbeatTable) -> Result<Vec<(usize, Vec<u8>)>, Millis> {
+    fn collect_replies(&mut self, now: Millis, table: &HeartbeatTable) -> Result<Vec<RegionAges>, Millis> {
         let mut replies = Vec::new();
         for (&region, request) in self.requests.iter_mut().filter(|(_, request)| !request.positions.is_empty()) {
             let roster = &table.rosters[region];
@@ -213,6 +206,43 @@ impl HeartbeatLink {
             }
         }
         Ok(replies)
+    }
+
+    /// Sends the summaries that the neighbor has requested, and requests those that it has named. Returns the time of
+    /// the next call.
+    pub(super) fn exchange_summaries(
+        &mut self,
+        poll: &Poll<'_>,
+        table: &HeartbeatTable,
+        send: impl FnMut(&[u8]),
+    ) -> Millis {
+        let (now, mut replies) = (poll.now, Vec::new());
+        if now >= self.next_summaries_at {
+            replies.extend(std::mem::take(&mut self.summary_requests).into_iter().map(
+                |(region, (roster, positions))| {
+                    let positions = (roster == table.rosters[region].id).then_some(positions.as_slice());
+                    (region, table.encode_summarized_ages(region, now, positions), positions.is_some())
+                },
+            ));
+        }
+        let requests = Vec::from_iter(std::mem::take(&mut self.incomplete_regions).into_iter().map(|region| {
+            let roster = &table.rosters[region];
+            (roster.id, roster.select_positions(|index| table.summaries.lacks_summary(index)))
+        }));
+        let mut packer = Packer::new(self.clock.create_packet(now, poll.delay), send);
+        replies.iter().for_each(|(region, ages, is_shared)| packer.push_ages(table, *region, ages, *is_shared, 0));
+        if packer.get_total_length() > 0 {
+            let interval = (packer.get_total_length() / SUMMARY_BYTES_PER_MILLISECOND) as Millis;
+            self.next_summaries_at = now + interval.max(MIN_REPAIR_INTERVAL);
+        }
+        for (roster, positions) in requests.iter().filter(|(_, positions)| !positions.is_empty()) {
+            packer.push_section(HeartbeatSection::SummaryRequest { roster: *roster, positions }, positions.len());
+        }
+        if packer.get_total_length() > 0 {
+            // It ends no batch, which a child would pass on.
+            packer.send_packet(true);
+        }
+        if self.summary_requests.is_empty() { Millis::MAX } else { self.next_summaries_at }
     }
 
     /// Sends what is due. Returns the time of the next call, unless a packet or a round comes first.
@@ -233,7 +263,9 @@ impl HeartbeatLink {
             (self.supplied.0, self.needs_request) = (Scope::None, true);
         }
         self.has_pending_batch |= poll.has_parent_batch;
-        let mut regular = Vec::new();
+        // A neighbor that has had none of the previous summaries requests those that it lacks.
+        let (mut regular, supplied_revision) =
+            (Vec::new(), if role.scope == self.supplied.0 { self.supplied.1 } else { table.revision });
         if self.check_cadence(poll, role).0 {
             let is_new =
                 |region: usize| role.scope != self.supplied.0 || table.rosters[region].revision > self.supplied.1;
@@ -247,28 +279,30 @@ impl HeartbeatLink {
         let (replies, reply_deadline) =
             self.collect_replies(now, table).map_or_else(|time| (Vec::new(), time), |replies| (replies, Millis::MAX));
 
-        let mut packer = Packer { packet: self.clock.create_packet(now, poll.delay), length: 0, total_length: 0, send };
+        let mut packer = Packer::new(self.clock.create_packet(now, poll.delay), send);
         let is_shared =
             |region| self.requests.get(&region).is_none_or(|request| request.roster == table.rosters[region].id);
+        let replied_count = replies.iter().flat_map(|(_, ages)| ages).filter(|[age, _]| *age != NO_AGE).count();
+        let replied_revision = if replied_count <= MAX_SUMMARIZED_REPLIES { 0 } else { table.revision };
         for (region, ages) in replies.iter().filter(|(region, _)| regular.iter().all(|(other, _)| other != region)) {
-            table.split_sections(*region, ages, is_shared(*region), |section| packer.push_section(section));
+            packer.push_ages(table, *region, ages, is_shared(*region), replied_revision);
         }
-        if packer.total_length > 0 {
-            let interval = (packer.total_length / REPLY_BYTES_PER_MILLISECOND) as Millis;
+        if packer.get_total_length() > 0 {
+            let interval = (packer.get_total_length() / REPLY_BYTES_PER_MILLISECOND) as Millis;
             self.next_reply_at = now + interval.max(MIN_REPAIR_INTERVAL);
         }
         for (region, ages) in &regular {
-            table.split_sections(*region, ages, is_shared(*region), |section| packer.push_section(section));
+            packer.push_ages(table, *region, ages, is_shared(*region), supplied_revision);
         }
         if self.clock.has_echo() && (poll.is_round || poll.has_overdue_grown || self.needs_request) {
             for (region, (roster, positions)) in table.rosters.iter().zip(poll.overdue).enumerate() {
                 if !positions.is_empty() || self.mismatched_regions.contains(&region) {
-                    packer.push_section(HeartbeatSection::Request { roster: roster.id, positions });
+                    packer.push_section(HeartbeatSection::Request { roster: roster.id, positions }, positions.len());
                 }
             }
             (self.needs_request, self.mismatched_regions) = (false, Vec::new());
         }
-        if packer.total_length > 0 || is_echo_due || now >= self.sent_at + ECHO_INTERVAL {
+        if packer.get_total_length() > 0 || is_echo_due || now >= self.sent_at + ECHO_INTERVAL {
             packer.send_packet(false);
             self.sent_at = now;
         }

@@ -7,6 +7,9 @@
 mod clock;
 mod delay;
 mod link;
+mod packer;
+mod summaries;
+mod suspension;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -18,16 +21,17 @@ use std::time::Duration;
 
 use zroute_table::{OwnerIndex, RegionIndex, STALE_TIMEOUT};
 
-use self::clock::{Millis, to_millis, to_time};
+use self::clock::{HeartbeatTime, Millis, to_millis, to_time};
 use self::delay::merge_delays;
 pub(crate) use self::link::{Cadence, LinkRole, Scope};
 use self::link::{HeartbeatLink, MIN_REPAIR_INTERVAL, Poll};
+pub(crate) use self::suspension::SuspensionDetector;
 use self::table::{HeartbeatTable, NO_HEARTBEAT};
 use crate::data::label::NodeId;
 use crate::durations::{DEATH_BOUND, TOLERATED_PAUSE};
 use crate::network::ConnectionId;
 use crate::timers::{NEVER, Time, millis};
-use crate::wire::{HeartbeatPacket, HeartbeatSection};
+use crate::wire::{HeartbeatPacket, HeartbeatSection, Summary};
 
 /// The regular flow delivers heartbeats below this age. Older ones are requested from every neighbor.
 pub const OVERDUE_LAG: Duration = millis(2000);
@@ -45,6 +49,9 @@ const SLOW_LINK_COUNT: Millis = 3;
 const MAX_PATH_GRACE: Millis = MAX_AGE - OVERDUE_AGE;
 /// Interval at which a member is checked while only the link map keeps it alive.
 const RECHECK_INTERVAL: Millis = 100;
+/// A proven heartbeat can take this long to follow a node's first packet. Meanwhile the node presumes those members alive
+/// that have only a claimed one. It routes to none of them before that member has answered.
+const CLAIM_PERIOD: Millis = MAX_AGE;
 
 const _: () = assert!(OVERDUE_AGE + to_millis(TOLERATED_PAUSE) < DEAD_AGE && RETURN_AGE < DEAD_AGE);
 const _: () = assert!(MAX_AGE + to_millis(STALE_TIMEOUT) < to_millis(DEATH_BOUND));
@@ -85,6 +92,8 @@ pub(crate) struct MemberInfo<'a> {
 pub(crate) struct Heartbeats {
     own_index: OwnerIndex,
     own_region: usize,
+    own_tag: u8,
+    own_summary: Option<Summary>,
     table: HeartbeatTable,
     /// Indexed by owner index.
     members: Vec<MemberState>,
@@ -94,6 +103,7 @@ pub(crate) struct Heartbeats {
     links: BTreeMap<ConnectionId, HeartbeatLink>,
     /// This node's stalls within [`MAX_AGE`], in order.
     stalls: VecDeque<Range<Millis>>,
+    first_packet_at: Option<Millis>,
     /// The overdue positions of each region, when they were computed, and when they can next grow.
     overdue: Vec<Vec<u8>>,
     scanned_at: Millis,
@@ -105,17 +115,21 @@ pub(crate) struct Heartbeats {
 }
 
 impl Heartbeats {
-    pub(crate) fn new(own: MemberInfo<'_>) -> Self {
+    /// With a random `initial_tag`, peers tell this process's summaries from its predecessor's.
+    pub(crate) fn new(own: MemberInfo<'_>, initial_tag: u8) -> Self {
         let mut table = HeartbeatTable::default();
         table.insert_member(own.index, own.id, own.region, own.region_name);
         Self {
             own_index: own.index,
             own_region: own.region.0.into(),
+            own_tag: initial_tag,
+            own_summary: None,
             table,
             members: Vec::new(),
             expectations: Vec::new(),
             links: BTreeMap::new(),
             stalls: VecDeque::new(),
+            first_packet_at: None,
             overdue: Vec::new(),
             scanned_at: NO_HEARTBEAT,
             next_overdue_at: Millis::MAX,
@@ -184,6 +198,13 @@ impl Heartbeats {
         self.stalls.push_back(stall);
     }
 
+    /// Records a stall of `lost_time` that has ended by `now`, and that this node's clock has not counted.
+    pub(crate) fn record_suspension(&mut self, now: Time, lost_time: Duration) {
+        self.table.age_heartbeats(to_millis(lost_time));
+        self.record_stall(now.saturating_sub(lost_time)..now);
+        self.next_overdue_at = NO_HEARTBEAT;
+    }
+
     /// Records whether the link map has a path of working links to a member.
     pub(crate) fn observe_path(&mut self, now: Time, index: OwnerIndex, has_working_path: bool) {
         let state = self.get_state_mut(index);
@@ -228,8 +249,21 @@ impl Heartbeats {
         (alive_at != NO_HEARTBEAT).then(|| to_time(to_millis(now) - alive_at))
     }
 
-    pub(crate) fn record_own_heartbeat(&mut self, now: Time) {
-        self.table.record_own_heartbeat(self.own_index, to_millis(now));
+    pub(crate) fn record_own_heartbeat(&mut self, now: Time, summary: Summary) {
+        if self.own_summary.replace(summary) != Some(summary) {
+            self.own_tag = self.own_tag.wrapping_add(1);
+        }
+        self.table.record_own_heartbeat(self.own_index, self.own_region, to_millis(now), (self.own_tag, summary));
+    }
+
+    /// Returns the other members whose heartbeats have named another summary since the last call, each with the time of
+    /// its previous heartbeat and the summary, if those are known.
+    pub(crate) fn take_summary_changes(&mut self) -> impl Iterator<Item = (OwnerIndex, Option<Time>, Option<Summary>)> {
+        let changes = self.table.summaries.take_changes().into_iter().filter(|(index, _)| *index != self.own_index);
+        changes.map(|(index, previous_time)| {
+            let previous_time = (previous_time != NO_HEARTBEAT).then(|| to_time(previous_time));
+            (index, previous_time, self.table.summaries.get_summary(index.0.into()))
+        })
     }
 
     /// Makes the next [`Self::send_packets`] send what accompanies a round of hellos.
@@ -247,25 +281,38 @@ impl Heartbeats {
     ) -> bool {
         let (now, mut has_return) = (to_millis(now), false);
         let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
-        let sent_at = link.handle_timestamps(now, packet);
+        link.handle_timestamps(now, packet);
+        let accepts_claims = now < *self.first_packet_at.get_or_insert(now) + CLAIM_PERIOD;
         for section in &packet.sections {
             let (HeartbeatSection::Ages { roster, .. }
             | HeartbeatSection::NamedAges { roster, .. }
-            | HeartbeatSection::Request { roster, .. }) = *section;
+            | HeartbeatSection::Request { roster, .. }
+            | HeartbeatSection::SummaryRequest { roster, .. }) = *section;
             let Some(region) = self.table.find_region(roster) else { continue };
             if let HeartbeatSection::Request { positions, .. } = section {
                 link.handle_request(now, region, roster, positions);
                 continue;
             }
+            if let HeartbeatSection::SummaryRequest { positions, .. } = section {
+                link.handle_summary_request(region, roster, positions);
+                continue;
+            }
             if roster != self.table.rosters[region].id {
                 link.record_mismatch(region);
             }
-            let Some(sent_at) = sent_at else { continue };
+            let Some(clock) = link.get_packet_clock() else { continue };
             // Every batch has the sender's whole region, so one for each received packet would multiply at each level.
             self.has_parent_batch |= is_from_parent && !packet.is_continued;
-            self.table.merge_section(region, sent_at, section, |index| {
+            let lacks_summary = self.table.merge_section(region, clock, section, |index, time| {
+                if let HeartbeatTime::Claimed(alive_at) = time {
+                    let Some(member) = self.members.get_mut(index).filter(|_| accepts_claims) else { return };
+                    member.presumed_at = member.presumed_at.max(alive_at);
+                }
                 has_return |= self.expectations.get(index) == Some(&Expectation::Return);
             });
+            if lacks_summary {
+                link.record_missing_summary(region);
+            }
         }
         has_return
     }
@@ -318,6 +365,7 @@ impl Heartbeats {
         for (connection, role) in links {
             let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
             deadline = deadline.min(link.send_packets(&poll, role, &self.table, |packet| send(connection, packet)));
+            deadline = deadline.min(link.exchange_summaries(&poll, &self.table, |packet| send(connection, packet)));
         }
         if deadline == Millis::MAX { NEVER } else { millis(deadline.max(now + 1) as u64) }
     }

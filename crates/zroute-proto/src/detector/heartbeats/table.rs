@@ -6,23 +6,20 @@
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, RegionIndex};
 
-use super::clock::Millis;
+use super::clock::{HeartbeatTime, Millis, PacketClock};
+use super::summaries::SummaryTable;
 use crate::data::label::NodeId;
-use crate::wire::{HeartbeatSection, RosterId};
+use crate::wire::{HeartbeatSection, NamedAge, RosterId, Summary};
 
 /// An age is one byte: this many fine units, which span 6.1 s, and then coarse ones up to 38 s.
 const FINE_UNIT_COUNT: Millis = 192;
 const FINE_UNIT: Millis = 32;
 const COARSE_UNIT: Millis = 512;
-const NO_AGE: u8 = u8::MAX;
+pub(super) const NO_AGE: u8 = u8::MAX;
 /// Stands for a member without a heartbeat. Subtracting it from a time does not overflow.
 pub(super) const NO_HEARTBEAT: Millis = -(1 << 60);
-/// Bounds on the members in one section, which make it fit a datagram.
-const MAX_SECTION_AGES: usize = 512;
-const MAX_SECTION_NAMES: usize = 56;
-pub(super) const NAMED_AGE_BYTES: usize = 9;
 /// Bits of a request, which make it fit a datagram. In a larger region, positions share them.
-const MAX_REQUEST_BITS: usize = 8192;
+const MAX_REQUEST_BITS: usize = 8000;
 
 #[derive(Debug, Default)]
 pub(super) struct Roster {
@@ -30,17 +27,19 @@ pub(super) struct Roster {
     /// In ascending order.
     ids: Vec<NodeId>,
     indexes: Vec<u16>,
-    /// [`HeartbeatTable::revision`] as of the last newer heartbeat of a member.
+    /// [`HeartbeatTable::revision`] as of the last newer heartbeat of a member, and as of the last new tag or summary.
     pub revision: u64,
+    pub summary_revision: u64,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct HeartbeatTable {
     /// Indexed by owner index: a lower bound on the last time at which the member ran.
     alive_times: Vec<Millis>,
+    pub summaries: SummaryTable,
     /// Indexed by region index.
     pub rosters: Vec<Roster>,
-    /// Counts the sections that have had a newer heartbeat.
+    /// Counts the sections that have had a newer heartbeat or summary.
     pub revision: u64,
 }
 
@@ -63,6 +62,14 @@ fn is_bit_set(bits: &[u8], position: usize) -> bool {
 }
 
 impl Roster {
+    pub(super) fn get_id(&self, position: usize) -> NodeId {
+        self.ids[position]
+    }
+
+    pub(super) fn get_index(&self, position: usize) -> usize {
+        self.indexes[position].into()
+    }
+
     /// Returns the bitmap of the positions whose owner index satisfies `predicate`.
     pub(super) fn select_positions(&self, mut predicate: impl FnMut(usize) -> bool) -> Vec<u8> {
         let mut bits = Vec::new();
@@ -82,6 +89,7 @@ impl HeartbeatTable {
 
     pub(super) fn insert_member(&mut self, index: OwnerIndex, id: NodeId, region: RegionIndex, region_name: &str) {
         self.alive_times.resize(self.alive_times.len().max(usize::from(index.0) + 1), NO_HEARTBEAT);
+        self.summaries.insert_member(index.0.into());
         self.rosters.resize_with(self.rosters.len().max(usize::from(region.0) + 1), Roster::default);
         let roster = &mut self.rosters[usize::from(region.0)];
         if let Err(position) = roster.ids.binary_search(&id) {
@@ -95,6 +103,7 @@ impl HeartbeatTable {
     pub(super) fn remove_member(&mut self, id: NodeId, region: RegionIndex) {
         if let Some(index) = self.remove_from_roster(id, region) {
             self.alive_times[index] = NO_HEARTBEAT;
+            self.summaries.remove_member(index);
         }
     }
 
@@ -107,8 +116,20 @@ impl HeartbeatTable {
         Some(roster.indexes.remove(position).into())
     }
 
-    pub(super) fn record_own_heartbeat(&mut self, index: OwnerIndex, now: Millis) {
-        self.alive_times[usize::from(index.0)] = now;
+    pub(super) fn record_own_heartbeat(
+        &mut self,
+        index: OwnerIndex,
+        region: usize,
+        now: Millis,
+        (tag, summary): (u8, Summary),
+    ) {
+        let index = usize::from(index.0);
+        self.alive_times[index] = now;
+        if (self.summaries.get_tag(index), self.summaries.get_summary(index)) != (Some(tag), Some(summary)) {
+            // It counts as new in every packet, since an overloaded node reads a request for it only after seconds.
+            self.rosters[region].summary_revision = u64::MAX;
+            self.summaries.set_summary(index, tag, Some(summary), u64::MAX);
+        }
     }
 
     /// Returns the region index of the roster that a neighbor calls `id`.
@@ -116,48 +137,85 @@ impl HeartbeatTable {
         self.rosters.iter().position(|roster| roster.id.region == id.region && !roster.ids.is_empty())
     }
 
-    /// Takes the newer heartbeats of a section that was sent at `sent_at` or later.
+    /// Makes all heartbeats older by `lost_time`.
+    pub(super) fn age_heartbeats(&mut self, lost_time: Millis) {
+        self.alive_times.iter_mut().for_each(|alive_at| *alive_at = NO_HEARTBEAT.max(*alive_at - lost_time));
+    }
+
+    /// Takes the newer heartbeats of a section whose times are proven. Returns whether it names a summary that this node
+    /// lacks.
     ///
-    /// Calls `report` with the owner index of each.
+    /// Calls `report` with the owner index and time of each, and of each claim for a member without a heartbeat.
     pub(super) fn merge_section(
         &mut self,
         region: usize,
-        sent_at: Millis,
+        clock: PacketClock<'_>,
         section: &HeartbeatSection<'_>,
-        mut report: impl FnMut(usize),
-    ) {
-        let (roster, mut has_changed) = (&mut self.rosters[region], false);
-        let mut merge_age = |index: u16, age: u8| {
-            let (known, alive_at) = (&mut self.alive_times[usize::from(index)], sent_at - decode_age(age));
-            if age != NO_AGE && alive_at > *known {
-                (*known, has_changed) = (alive_at, true);
-                report(index.into());
+        mut report: impl FnMut(usize, HeartbeatTime),
+    ) -> bool {
+        let (roster, revision, mut lacks_summary) = (&mut self.rosters[region], self.revision + 1, false);
+        let mut merge_age = |index: u16, age: u8, tag: u8, summary: Option<Summary>| {
+            let (index, time) = (usize::from(index), clock.convert_age(decode_age(age)));
+            let previous_time = self.alive_times[index];
+            match time {
+                _ if age == NO_AGE => {}
+                HeartbeatTime::Claimed(_) if previous_time == NO_HEARTBEAT => report(index, time),
+                HeartbeatTime::Claimed(_) => {}
+                HeartbeatTime::Proven(alive_at) => {
+                    let is_newer = alive_at > previous_time;
+                    if is_newer {
+                        (self.alive_times[index], roster.revision) = (alive_at, revision);
+                        report(index, time);
+                    }
+                    if self.summaries.merge_summary(index, (tag, summary), is_newer, previous_time, revision) {
+                        (roster.revision, roster.summary_revision) = (revision, roster.summary_revision.max(revision));
+                    }
+                    lacks_summary |= self.summaries.get_tag(index) == Some(tag) && self.summaries.lacks_summary(index);
+                }
             }
         };
         match section {
-            HeartbeatSection::Ages { roster: id, first_position, ages } if *id == roster.id => {
-                let indexes = roster.indexes.iter().skip(usize::from(*first_position));
-                indexes.zip(*ages).for_each(|(index, age)| merge_age(*index, *age));
+            HeartbeatSection::Ages { roster: id, first_position, ages, summaries } if *id == roster.id => {
+                let (indexes, mut summaries) =
+                    (roster.indexes.iter().skip(usize::from(*first_position)), summaries.iter().peekable());
+                for (offset, (index, [age, tag])) in indexes.zip(ages.as_chunks().0).enumerate() {
+                    let summary = summaries.next_if(|(next_offset, _)| usize::from(*next_offset) == offset);
+                    merge_age(*index, *age, *tag, summary.map(|(_, summary)| *summary));
+                }
             }
             HeartbeatSection::NamedAges { ages, .. } => {
-                let positions = ages.iter().filter_map(|(id, age)| Some((roster.ids.binary_search(id).ok()?, *age)));
-                positions.for_each(|(position, age)| merge_age(roster.indexes[position], age));
+                for NamedAge { id, age, tag, summary } in ages {
+                    if let Ok(position) = roster.ids.binary_search(id) {
+                        merge_age(roster.indexes[position], *age, *tag, *summary);
+                    }
+                }
             }
             _ => {}
         }
-        if has_changed {
-            self.revision += 1;
-            roster.revision = self.revision;
-        }
+        self.revision = self.revision.max(roster.revision);
+        lacks_summary
     }
 
-    /// Returns the ages of a region's members, rounded up, or only of those whose bit is set in `positions`.
-    pub(super) fn encode_ages(&self, region: usize, now: Millis, positions: Option<&[u8]>) -> Vec<u8> {
-        let get_code = |(position, index): (usize, &u16)| match positions {
-            Some(positions) if !is_bit_set(positions, position) => NO_AGE,
-            _ => encode_age(now - self.alive_times[usize::from(*index)]),
+    /// Returns the age, rounded up, and the tag of each member of a region, or only of those whose bit is set in
+    /// `positions`.
+    pub(super) fn encode_ages(&self, region: usize, now: Millis, positions: Option<&[u8]>) -> Vec<[u8; 2]> {
+        let encode_member = |(position, index): (usize, &u16)| match self.summaries.get_tag((*index).into()) {
+            Some(tag) if positions.is_none_or(|positions| is_bit_set(positions, position)) => {
+                [encode_age(now - self.alive_times[usize::from(*index)]), tag]
+            }
+            _ => [NO_AGE, 0],
         };
-        self.rosters[region].indexes.iter().enumerate().map(get_code).collect()
+        self.rosters[region].indexes.iter().enumerate().map(encode_member).collect()
+    }
+
+    /// Like [`Self::encode_ages`], only for members whose summary this node has.
+    pub(super) fn encode_summarized_ages(&self, region: usize, now: Millis, positions: Option<&[u8]>) -> Vec<[u8; 2]> {
+        let mut ages = self.encode_ages(region, now, positions);
+        let members = ages.iter_mut().zip(&self.rosters[region].indexes);
+        members
+            .filter(|(_, index)| self.summaries.lacks_summary((**index).into()))
+            .for_each(|(age, _)| age[0] = NO_AGE);
+        ages
     }
 
     /// Returns a sum that grows whenever a member whose bit is set in `positions` has a newer heartbeat.
@@ -165,29 +223,5 @@ impl HeartbeatTable {
         let indexes = self.rosters[region].indexes.iter().enumerate();
         let selected = indexes.filter(|(position, _)| is_bit_set(positions, *position));
         selected.fold(0, |sum, (_, index)| sum.wrapping_add(self.alive_times[usize::from(*index)]))
-    }
-
-    /// Passes the sections for the result of [`Self::encode_ages`] to `push`, by position if that is possible and shorter.
-    pub(super) fn split_sections<'a>(
-        &self,
-        region: usize,
-        ages: &'a [u8],
-        is_roster_shared: bool,
-        mut push: impl FnMut(HeartbeatSection<'a>),
-    ) {
-        let Roster { id: roster, ids, .. } = &self.rosters[region];
-        let age_count = ages.iter().filter(|age| **age != NO_AGE).count();
-        if is_roster_shared && age_count * NAMED_AGE_BYTES > ages.len() {
-            for (chunk_index, ages) in ages.chunks(MAX_SECTION_AGES).enumerate() {
-                let first_position = (chunk_index * MAX_SECTION_AGES) as u16;
-                push(HeartbeatSection::Ages { roster: *roster, first_position, ages });
-            }
-        } else {
-            let named: Vec<_> =
-                ids.iter().copied().zip(ages.iter().copied()).filter(|(_, age)| *age != NO_AGE).collect();
-            for ages in named.chunks(MAX_SECTION_NAMES) {
-                push(HeartbeatSection::NamedAges { roster: *roster, ages: ages.to_vec() });
-            }
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::network::MAX_DATAGRAM_BYTES;
-use crate::wire::Datagram;
+use crate::wire::{Datagram, NamedAge};
 
 const STEP: Duration = millis(10);
 const ROUND_INTERVAL_MS: u128 = 500;
@@ -18,6 +18,10 @@ struct Line {
     /// Arrival time, source, destination and bytes.
     packets: Vec<(Time, usize, usize, Vec<u8>)>,
     sent_bytes: usize,
+    /// The summary of every member.
+    summary: Summary,
+    /// The time that the clock of node 1 has not counted.
+    relay_suspension: Duration,
     now: Time,
 }
 
@@ -35,18 +39,28 @@ impl Line {
     /// Creates `node_count` nodes that all know `member_count` members.
     fn new(node_count: usize, member_count: usize, role: LinkRole) -> Self {
         let create_node = |node| {
-            let mut heartbeats = Heartbeats::new(get_info(node, node));
+            let mut heartbeats = Heartbeats::new(get_info(node, node), 0);
             for member in (0..member_count).filter(|member| *member != node) {
                 heartbeats.update_member(get_info(node, member), false, true);
             }
             heartbeats
         };
         let nodes = (0..node_count).map(create_node).collect();
-        Self { nodes, role, delay: STEP, paused_nodes: Vec::new(), packets: Vec::new(), sent_bytes: 0, now: Time::ZERO }
+        Self {
+            nodes,
+            role,
+            delay: STEP,
+            paused_nodes: Vec::new(),
+            packets: Vec::new(),
+            sent_bytes: 0,
+            summary: Summary { stop_end: 1 << 52, ..Summary::default() },
+            relay_suspension: Duration::ZERO,
+            now: Time::ZERO,
+        }
     }
 
     fn read_clock(&self, node: usize) -> Time {
-        self.now + millis(100_000 * (node as u64 % 3 + 1))
+        self.now + millis(100_000 * (node as u64 % 3 + 1)) - self.relay_suspension * u32::from(node == 1)
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -72,7 +86,7 @@ impl Line {
         }
         let neighbors = (0..node_count).filter(|other| other.abs_diff(node) == 1);
         let links = neighbors.map(|neighbor| (ConnectionId(neighbor as u64), self.role));
-        heartbeats.record_own_heartbeat(clock);
+        heartbeats.record_own_heartbeat(clock, self.summary);
         heartbeats.send_packets(clock, Duration::ZERO, links, |connection, bytes| {
             assert!(bytes.len() <= MAX_DATAGRAM_BYTES, "a packet has {} bytes", bytes.len());
             self.sent_bytes += bytes.len();
@@ -97,9 +111,19 @@ impl Line {
 
     /// Gives node 0 a current heartbeat of each member from `first_member` to `member_count`.
     fn add_remote_heartbeats(&mut self, first_member: usize, member_count: usize) {
-        let now = to_millis(self.read_clock(0));
-        (first_member..member_count)
-            .for_each(|member| self.nodes[0].table.record_own_heartbeat(get_index(0, member), now));
+        let (now, tag) = (self.read_clock(0).as_millis() as u64, self.summary.stop_count as u8);
+        let create_age = |member| NamedAge { id: get_info(0, member).id, age: 0, tag, summary: Some(self.summary) };
+        let (roster, ages) =
+            (self.nodes[0].table.rosters[0].id, (first_member..member_count).map(create_age).collect());
+        let packet = HeartbeatPacket {
+            sent_at_ms: now,
+            echo_ms: Some(now),
+            needs_echo: false,
+            is_continued: false,
+            delay: Default::default(),
+            sections: vec![HeartbeatSection::NamedAges { roster, ages }],
+        };
+        self.nodes[0].handle_packet(millis(now), ConnectionId(u64::MAX), false, &packet);
     }
 }
 
@@ -141,7 +165,7 @@ fn overdue_heartbeats_arrive_on_links_outside_the_regular_flow() {
 }
 
 #[test]
-fn shared_roster_costs_one_byte_for_each_member() {
+fn shared_roster_costs_two_bytes_for_each_member() {
     const MEMBER_COUNT: usize = 3000;
     let mut line = Line::new(2, MEMBER_COUNT, REGULAR);
     for _ in 0..4 {
@@ -150,7 +174,49 @@ fn shared_roster_costs_one_byte_for_each_member() {
         line.run_for(millis(500));
     }
     assert!((2..MEMBER_COUNT).all(|member| line.get_lag(1, member) < millis(1100)));
-    assert!(line.sent_bytes < 2 * MEMBER_COUNT * 11 / 10, "both directions took {} bytes", line.sent_bytes);
+    assert!(line.sent_bytes < 2 * 2 * MEMBER_COUNT * 11 / 10, "both directions took {} bytes", line.sent_bytes);
+}
+
+#[test]
+fn summaries_cross_a_link_once_and_lost_ones_on_request() {
+    const MEMBER_COUNT: usize = 3000;
+    for (has_shared_roster, is_lost) in [(true, false), (true, true), (false, false), (false, true)] {
+        println!("has_shared_roster {has_shared_roster}, is_lost {is_lost}");
+        let mut line = Line::new(2, MEMBER_COUNT, REGULAR);
+        if !has_shared_roster {
+            line.nodes[1].remove_member(get_index(1, 2));
+        }
+        for round in 0..10 {
+            if round == 5 {
+                line.summary = Summary { stop_end: u64::MAX, stop_count: 1, origin: Some(Default::default()) };
+            }
+            line.add_remote_heartbeats(3, MEMBER_COUNT);
+            line.run_for(millis(500));
+            line.packets.retain(|_| !is_lost || round != 5);
+        }
+        let summaries =
+            BTreeMap::from_iter(line.nodes[1].take_summary_changes().map(|(index, _, summary)| (index, summary)));
+        assert!((3..MEMBER_COUNT).all(|member| summaries[&get_index(1, member)] == Some(line.summary)));
+        line.add_remote_heartbeats(3, MEMBER_COUNT);
+        line.run_for(millis(600));
+        assert_eq!(line.nodes[1].take_summary_changes().count(), 0);
+    }
+}
+
+#[test]
+fn heartbeat_gets_no_younger_when_its_relay_is_suspended() {
+    for suspension in [millis(100), millis(3000), millis(60_000)] {
+        let mut line = Line::new(3, 3, REGULAR);
+        line.run_for(millis(3000));
+        line.paused_nodes = vec![1, 2];
+        line.run_for(suspension);
+        (line.paused_nodes, line.relay_suspension) = (vec![2], suspension);
+        for elapsed in (1..=30).map(|step| step * millis(100)) {
+            line.run_for(millis(100));
+            assert!(line.get_lag(0, 2) >= suspension + elapsed, "{:?} after {suspension:?}", line.get_lag(0, 2));
+        }
+        assert!(line.get_lag(0, 1) < millis(600) && line.get_lag(1, 0) < millis(600));
+    }
 }
 
 #[test]
@@ -202,7 +268,7 @@ fn timestamps_from_the_future_date_no_heartbeat() {
     let mut line = Line::new(2, 2, REGULAR);
     let (now, roster) = (line.read_clock(0), line.nodes[0].table.rosters[0].id);
     for (sent_at_ms, echo_ms) in [(0, u64::MAX), (u64::MAX, now.as_millis() as u64 + 60_000)] {
-        let sections = vec![HeartbeatSection::Ages { roster, first_position: 0, ages: &[0, 0, 0] }];
+        let sections = vec![HeartbeatSection::Ages { roster, first_position: 0, ages: &[0; 6], summaries: Vec::new() }];
         let packet = HeartbeatPacket {
             sent_at_ms,
             echo_ms: Some(echo_ms),

@@ -1,0 +1,89 @@
+//! The summary that each member's latest heartbeat names.
+//!
+//! Every age travels with a one-byte tag, which its member changes with its summary. The summary itself crosses a link
+//! once, or again on request. So liveness never waits for a summary, and a node knows when it lacks one.
+
+use zroute_table::OwnerIndex;
+
+use super::clock::Millis;
+use crate::wire::Summary;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Entry {
+    summary: Option<Summary>,
+    /// The table's revision when `summary` arrived.
+    revision: u64,
+}
+
+/// A member whose tag or summary has changed, and the time of its previous heartbeat.
+pub(super) type Change = (OwnerIndex, Millis);
+
+/// Its lists are indexed by owner index.
+#[derive(Debug, Default)]
+pub(super) struct SummaryTable {
+    /// Each packet reads these, so they are stored apart from `entries`. `None` for a member without a heartbeat.
+    tags: Vec<Option<u8>>,
+    entries: Vec<Entry>,
+    changes: Vec<Change>,
+}
+
+impl SummaryTable {
+    pub(super) fn insert_member(&mut self, index: usize) {
+        self.tags.resize(self.tags.len().max(index + 1), None);
+        self.entries.resize(self.tags.len(), Entry::default());
+    }
+
+    pub(super) fn remove_member(&mut self, index: usize) {
+        (self.tags[index], self.entries[index]) = (None, Entry::default());
+        self.changes.retain(|(changed, _)| usize::from(changed.0) != index);
+    }
+
+    pub(super) fn get_tag(&self, index: usize) -> Option<u8> {
+        self.tags[index]
+    }
+
+    pub(super) fn get_summary(&self, index: usize) -> Option<Summary> {
+        self.entries[index].summary
+    }
+
+    /// Returns a member's summary if it has arrived after the table's `revision`.
+    pub(super) fn get_new_summary(&self, index: usize, revision: u64) -> Option<Summary> {
+        self.entries[index].summary.filter(|_| self.entries[index].revision > revision)
+    }
+
+    /// Returns whether a member has a heartbeat whose summary has not arrived.
+    pub(super) fn lacks_summary(&self, index: usize) -> bool {
+        self.tags[index].is_some() && self.entries[index].summary.is_none()
+    }
+
+    pub(super) fn set_summary(&mut self, index: usize, tag: u8, summary: Option<Summary>, revision: u64) {
+        (self.tags[index], self.entries[index]) = (Some(tag), Entry { summary, revision });
+    }
+
+    /// Takes the tag and the summary of a heartbeat. Unless that `is_newer` than the member's previous one, of
+    /// `previous_time`, it can only supply a missing summary. Returns whether anything has changed.
+    #[inline]
+    pub(super) fn merge_summary(
+        &mut self,
+        index: usize,
+        (tag, summary): (u8, Option<Summary>),
+        is_newer: bool,
+        previous_time: Millis,
+        revision: u64,
+    ) -> bool {
+        let is_new = if self.tags[index] == Some(tag) {
+            summary.is_some() && self.entries[index].summary.is_none_or(|held| is_newer && Some(held) != summary)
+        } else {
+            is_newer
+        };
+        if is_new {
+            self.set_summary(index, tag, summary, revision);
+            self.changes.push((OwnerIndex(index as u16), previous_time));
+        }
+        is_new
+    }
+
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+}

@@ -1,0 +1,43 @@
+//! The dispatch of heartbeats, and of what they reveal.
+
+use super::Node;
+use crate::lifecycle::Lifecycle;
+use crate::network::{ConnectionId, Network};
+use crate::stops::{self, StopTracker};
+use crate::timers::Timer;
+use crate::wire::HeartbeatPacket;
+
+impl Node {
+    pub(super) fn handle_heartbeats(&mut self, connection: ConnectionId, packet: &HeartbeatPacket<'_>) {
+        if self.detector.detect_long_suspension(&mut self.env, &self.links, connection, packet) {
+            self.handle_long_pause(Lifecycle::handle_long_suspension);
+        }
+        self.detector.handle_heartbeats(&mut self.env, &self.links, connection, packet);
+    }
+
+    /// Compares the replicas with the heartbeats' summaries. The table must have no uncommitted rows.
+    pub(super) fn check_stops(&mut self) {
+        let updates = Vec::from_iter(self.detector.take_summary_updates(self.env.now));
+        self.with_stops(|stops, cx| {
+            updates.into_iter().for_each(|update| stops.handle_update(cx, update));
+            if cx.env.timers.take_due(Timer::Stops, cx.env.now) {
+                stops.check_pending_owners(cx);
+            }
+        });
+    }
+
+    /// Makes `call` after the tracker has got all stops that have been flooded.
+    pub(super) fn with_stops(&mut self, call: impl FnOnce(&mut StopTracker, &mut stops::Context<'_>)) {
+        let Self { stops, env, detector, replicas, flooder, .. } = self;
+        flooder.drain_live_stops().for_each(|(index, end)| stops.record_live_stop(index, end));
+        let run_time = detector.get_clock().get_run_time(env.now);
+        call(stops, &mut stops::Context { env, run_time, replicas });
+    }
+
+    pub(super) fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
+        if self.get_state().is_joined() {
+            self.detector.record_own_heartbeat(self.env.now, self.stops.get_own_summary());
+        }
+        self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
+    }
+}

@@ -1,0 +1,128 @@
+//! [`StopTracker`]: whether this node has applied every stop that an owner's heartbeat proves to exist.
+//!
+//! Each heartbeat names a [`Summary`] of its owner's stops. An owner is masked while the replica does not cover a
+//! summary that is overdue, so no stopped instance stays a fresh route for longer than [`STOP_TIMEOUT`] while heartbeats
+//! arrive. Other changes may be missing for any time.
+
+mod own;
+mod replica;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zroute_table::OwnerIndex;
+
+use self::own::OwnStops;
+use self::replica::ReplicaStops;
+use crate::durations::{FLOOD_GRACE, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::environment::Environment;
+use crate::owner_map::OwnerMap;
+use crate::replicas::ReplicaStore;
+use crate::state::{Class, SummaryUpdate};
+use crate::timers::{Timer, millis};
+use crate::wire::Summary;
+
+/// An owner is masked this long after its last heartbeat whose stops the replica has.
+const STOP_TIMEOUT: Duration = millis(4500);
+/// A stop gets this long to follow its heartbeat, also if the previous one is old because a node on the path has paused.
+const MIN_STOP_GRACE: Duration = millis(1500);
+/// A mask ends only if no other stop is due within this time, so a replica that stays about one timeout behind does not flap.
+const UNMASK_MARGIN: Duration = millis(1000);
+/// Interval at which the replicas of masked owners are checked.
+const CHECK_INTERVAL: Duration = millis(50);
+
+const _: () = assert_ascending(&[FLOOD_GRACE, UNMASK_MARGIN, MIN_STOP_GRACE, STOP_TIMEOUT]);
+const _: () = assert_ascending(&[TOLERATED_PAUSE, STOP_TIMEOUT, WITHDRAWAL_TIMEOUT]);
+
+/// What the tracker uses.
+pub(crate) struct Context<'a> {
+    pub env: &'a mut Environment,
+    /// The time for which this process has run, without its stalls. It is the clock of all deadlines.
+    pub run_time: Duration,
+    pub replicas: &'a mut ReplicaStore,
+}
+
+#[derive(Debug)]
+pub(crate) struct StopTracker {
+    own_index: OwnerIndex,
+    own: OwnStops,
+    owners: OwnerMap<ReplicaStops>,
+    /// The owners that have a summary which the replica did not cover at the last check.
+    pending_owners: BTreeSet<OwnerIndex>,
+}
+
+impl StopTracker {
+    pub(crate) fn new(env: &Environment, replicas: &ReplicaStore) -> Self {
+        let (own_index, own) = (env.own_index, OwnStops::new(env.incarnation as u16));
+        let mut tracker = Self { own_index, own, owners: OwnerMap::default(), pending_owners: BTreeSet::new() };
+        tracker.record_inherited_stops(env, replicas);
+        tracker
+    }
+
+    /// Returns what this node's heartbeats name.
+    pub(crate) fn get_own_summary(&self) -> Summary {
+        self.own.get_summary()
+    }
+
+    /// Adds the stops among this node's rows that it has restored or recovered, and not committed.
+    pub(crate) fn record_inherited_stops(&mut self, env: &Environment, replicas: &ReplicaStore) {
+        self.own.add_inherited_stops(replicas.find_own_stop_end(env));
+    }
+
+    /// Records that this node has committed a transaction which unroutes a row and ends at the version `end`. If its
+    /// `class` is live, call [`Self::record_live_stop`] first.
+    pub(crate) fn record_own_stop(&mut self, end: u64, class: Class) {
+        self.own.add_stop(end, class);
+    }
+
+    /// Records a transaction of any owner, ending at the version `end`, that has been flooded at the priority of stops.
+    pub(crate) fn record_live_stop(&mut self, index: OwnerIndex, end: u64) {
+        if index == self.own_index { self.own.add_live_stop(end) } else { self.get_owner_mut(index).add_live_stop(end) }
+    }
+
+    fn get_owner_mut(&mut self, index: OwnerIndex) -> &mut ReplicaStops {
+        if self.owners.get(index).is_none() {
+            self.owners.insert(index, ReplicaStops::default());
+        }
+        &mut self.owners[index]
+    }
+
+    pub(crate) fn remove_owner(&mut self, index: OwnerIndex) {
+        if self.owners.get(index).is_some() {
+            self.owners.remove(index);
+        }
+        self.pending_owners.remove(&index);
+    }
+
+    /// Handles a heartbeat that names another summary than its owner's previous one.
+    pub(crate) fn handle_update(&mut self, cx: &mut Context<'_>, update: SummaryUpdate) {
+        let grace = (update.unchanged_until + STOP_TIMEOUT).saturating_sub(cx.env.now).max(MIN_STOP_GRACE);
+        self.get_owner_mut(update.index).add_summary(update.summary, cx.run_time + grace);
+        self.check_owner(cx, update.index);
+    }
+
+    /// Masks the owners whose stops are overdue, and unmasks those whose stops have arrived.
+    pub(crate) fn check_pending_owners(&mut self, cx: &mut Context<'_>) {
+        std::mem::take(&mut self.pending_owners).into_iter().for_each(|index| self.check_owner(cx, index));
+    }
+
+    fn check_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
+        let (stops, member) = (&mut self.owners[index], &cx.replicas[index]);
+        let mut deadline = stops.remove_covered_summaries(member.replica.get_watermark(), &member.replica.versions);
+        if !member.is_alive() && deadline.take_if(|deadline| *deadline <= cx.run_time).is_some() {
+            // Its return needs a confirmation, which covers these stops.
+            stops.clear_summaries();
+        }
+        let margin = if member.lacks_stop { UNMASK_MARGIN } else { Duration::ZERO };
+        let remaining_time = deadline.map(|deadline| deadline.saturating_sub(cx.run_time + margin));
+        cx.replicas.set_stop_missing(cx.env, index, remaining_time == Some(Duration::ZERO));
+        if let Some(remaining_time) = remaining_time {
+            self.pending_owners.insert(index);
+            cx.env.timers.schedule(Timer::Stops, cx.env.now + remaining_time.max(CHECK_INTERVAL));
+        } else {
+            self.pending_owners.remove(&index);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+# How a node knows that it lacks a stop
+
+## Problem
+
+Heartbeats are small and pass where rows do not. On real agents a stopped instance stayed a fresh route for 33 s inside a bulk write at 20 kB/s (K102), for 15 s
+behind a small MTU (K38), and for 15.7 s behind a packet policer.
+
+## What a heartbeat says
+
+| Option | Verdict |
+| --- | --- |
+| The owner's highest version | It masks every owner that writes in bulk |
+| The version of its last stop, against the watermark | It masks an owner whose small stop has overtaken its bulk write, and under overload every owner whose other changes are shed |
+| A number in each stop, and a count in heartbeats and snapshots | Exact, but it changes the log, the saved state and the merge |
+| That version and a count. A replica counts the live stops that it is sent, and the watermark resets the count | Chosen. It stores nothing, and any doubt ends in a mask |
+
+Replicas count by content, as links do for the priority of stops. Only the owner knows whether a bulk write unroutes a row, so a bulk insert of starting rows masks nobody.
+A new process takes the last possible stop from its table. Taking all its versions instead would mask each owner that restarts during a bulk write.
+
+## How it travels
+
+Bytes are computed for each member and batch.
+
+| Option | Bytes | Verdict |
+| --- | --- | --- |
+| With every age | 11 | Replies under overload would carry a tenth of the ages |
+| Only while the stop is recent | 1 to 11 | Unsound: times are bounds of varying slack, so a receiver cannot tell that it has missed the period |
+| Changes since the link's last acknowledgement | About 1 | It needs acknowledgements for each region and packet, and an age is useless after a loss |
+| A tag with every age; the summary once, and on request | 2, and 11 for a change | Chosen. An age never waits, and a tag without its summary starts the timeout too |
+
+A summary can take further fields, such as the owner's head, without a change to this. A missed change goes unnoticed only if the tag has advanced by a multiple of 256 between two
+heartbeats, or a new process has drawn its predecessor's, and the packets with the summary are lost too.
+
+## What failed
+
+- The mask first counted as a catch-up, so nodes dialed the masked owners. Where stops exceed a link, that raised link records from 2 to about 90 a second and halved the applied changes.
+- A stop just after its owner's restart, behind a bulk write, masked that owner although it had arrived (`held_replacement_masks_other_apps.py`). The peer had missed the process's first summary, and
+  had nothing to count from. The summaries of the first 64 stops now also describe the start.
+- Healthy nodes masked two starved hubs whose stops had all arrived. They had the tags, from replies for overdue heartbeats, and the hubs read the requests for the summaries too late.
+  A node now always sends its own summary, and a reply of up to 32 heartbeats has theirs.
+- Counting the masks exposed another bug. With both hubs starved, 1 of 12 simulated runs lost about 20 ms of changes until the hubs recovered, after 5.7 s. A node that left a starved parent for
+  another uplink replayed only from the time at which it had last heard that parent. It now replays all recent items, and the slowest stop of 12 runs took 0.66 s. A longer replay window, the first guess, changed nothing.
+- With overloaded processors and small socket buffers, a stop took 2 s or more in 1 of 12 simulated runs before these changes, and in 2 of 12 after them. Requests for a lost datagram waited in both
+  backlogs, and a sender that had read no report of congestion kept it for only 0.9 s. It now keeps it for 2.9 s while either end has a backlog, and the slowest stop of 18 runs took 1.7 s.
+
+## Results
+
+One run each on real agents, on a loaded machine.
+
+| Case | Fresh route to the stopped instance |
+| --- | --- |
+| Inside a bulk write at 20 kB/s | 4.2 s |
+| Behind a policer of 300 packets/s, the slowest of 40 | 4.0 s |
+| An MTU of 1,200 bytes, in one or both directions | Under 5 s |
+
+## Limits
+
+- A running row that gets another address is no stop.
+- A mask covers all rows of the owner. Sending the stops of a bulk write ahead of it would keep the others fresh, and was not built.
+- A verdict that is published ahead of a stalled log write lies above a gap. A node that does not get it by flooding masks the owner until the disk responds.
