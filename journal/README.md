@@ -29,7 +29,9 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 
 | Entry | Decision |
 | --- | --- |
-| [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule |
+| [identity](design/identity.md) | Writer ids and one merge for all histories of a name |
+| [migration-to-writer-ids](design/migration-to-writer-ids.md) | Converting the tables and mutes of 0.2.0 and 0.3.0 |
+| [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule, until 0.3.0 |
 | [heal](design/heal.md) | Catch-up after a long partition |
 | [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |
 | [restart-confirmation](design/restart-confirmation.md) | Confirming owners after a restart |
@@ -67,4 +69,5 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [simulation](design/simulation.md) | The deterministic simulator and its checkers |
+| [causal-oracle](design/causal-oracle.md) | The checks of forked histories, and reverted hosts |
 | [continuous-integration](design/continuous-integration.md) | The stages of `.ci/run`, and the build profiles |

@@ -42,6 +42,7 @@ heartbeats, or a new process has drawn its predecessor's, and the packets with t
   another uplink replayed only from the time at which it had last heard that parent. It now replays all recent items, and the slowest stop of 12 runs took 0.66 s. A longer replay window, the first guess, changed nothing.
 - With overloaded processors and small socket buffers, a stop took 2 s or more in 1 of 12 simulated runs before these changes, and in 2 of 12 after them. Requests for a lost datagram waited in both
   backlogs, and a sender that had read no report of congestion kept it for only 0.9 s. It now keeps it for 2.9 s while either end has a backlog, and the slowest stop of 18 runs took 1.7 s.
+- A stop first had 1.5 s to follow its heartbeat. Behind the policer, which also delays heartbeats, one then stayed a fresh route for 5.4 s. It now has 0.9 s.
 
 ## Results
 
@@ -57,4 +58,5 @@ One run each on real agents, on a loaded machine.
 
 - A running row that gets another address is no stop.
 - A mask covers all rows of the owner. Sending the stops of a bulk write ahead of it would keep the others fresh, and was not built.
-- A verdict that is published ahead of a stalled log write lies above a gap. A node that does not get it by flooding masks the owner until the disk responds.
+- A verdict that is published ahead of a stalled log write lies above a gap. A node that gets it neither by flooding nor with a confirmation masks the owner until its next successful write.
+- Summaries name versions without their writers. While an owner has not merged another history of its name, a replica with that history can overlook a missing stop.

@@ -27,6 +27,15 @@ pub enum Write {
     Stop(ChangeSet),
     /// Makes this node's instances unroutable, or routable again.
     Drain(bool),
+    /// Makes this node stop routing and listing the rows of another owner, or resume once it has caught up with that.
+    /// The node still replicates those rows.
+    Mute {
+        /// The owner's name, which need not be a member yet. It must be a label in lower case. The node's own has no
+        /// effect, except on [`crate::Node::set_imported_mutes`].
+        node: String,
+        /// The new value.
+        is_muted: bool,
+    },
 }
 
 /// A failed write or sync of the log.
@@ -130,9 +139,12 @@ pub enum Event {
     /// Store this for the next start. If it ends [`Contacts::is_sole_member`], first delete the stored value, which
     /// succeeds on a full disk.
     SaveContacts(Contacts),
-    /// Publish the table. Emitted once.
+    /// Publish the table, and accept writes. It is stale until [`crate::Node::is_fresh`]. Emitted once.
+    Published,
+    /// The start has ended: the table is fresh, or it is that of an earlier process and no member is in reach. Emitted
+    /// once, after `Published`.
     Ready,
-    /// Another live node has this node's name. The node has ended its handover and does nothing further; exit with this message.
+    /// Another live node has this node's name. This one is no longer needed as a replica; exit with this message.
     Fenced(String),
     /// Record this in the quarantine.
     Rejected(Rejection),
@@ -152,7 +164,7 @@ pub enum Event {
         /// The changes.
         changes: CapturedChanges,
     },
-    /// A member's liveness, readability, routability or minimum routable version has changed, or it was added or
+    /// A member's liveness, readability or routability has changed, or it was added or
     /// purged. Emitted only during change capture.
     MemberChanged {
         /// The member.

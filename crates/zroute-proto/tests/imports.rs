@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 /// Each component and the components that it may name. An entry names only earlier ones, so there is no cycle.
 /// Any other module may name no component.
-const COMPONENTS: [(&str, &[&str]); 12] = [
+const COMPONENTS: [(&str, &[&str]); 11] = [
     ("link", &[]),
     ("replicas", &[]),
     ("topology", &["link"]),
@@ -14,23 +14,10 @@ const COMPONENTS: [(&str, &[&str]); 12] = [
     ("propagation", &["link", "replicas", "topology"]),
     ("writer", &["replicas"]),
     ("stops", &["replicas"]),
-    ("handover", &["replicas"]),
     ("lifecycle", &["replicas", "topology", "detector"]),
     (
         "node",
-        &[
-            "link",
-            "replicas",
-            "topology",
-            "detector",
-            "flood",
-            "sync",
-            "propagation",
-            "writer",
-            "stops",
-            "handover",
-            "lifecycle",
-        ],
+        &["link", "replicas", "topology", "detector", "flood", "sync", "propagation", "writer", "stops", "lifecycle"],
     ),
 ];
 

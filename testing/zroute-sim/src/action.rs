@@ -50,7 +50,7 @@ pub enum Action {
     InvalidateNextTransaction(HostIndex),
     /// Asks the first host's agent to remove the second host, which it does only if it considers that host dead.
     RemoveMember(HostIndex, HostIndex),
-    /// Mutes or unmutes the second host on the first host's running agent. A mute outlasts every restart.
+    /// Submits [`ClientWrite::Mute`] of the second host to the first, unless they have one name.
     SetMuted(HostIndex, HostIndex, bool),
     /// Sets the region with which the agent next starts. The host's delays stay the same.
     SetRegion(HostIndex, &'static str),
@@ -60,6 +60,12 @@ pub enum Action {
     /// Gives the second host, which has never run, the name of the first and a copy of its disk. All promises about the
     /// original hold until the clone has passed its name check.
     CloneHost(HostIndex, HostIndex),
+    /// Takes a snapshot of the memory and the disk of a host whose agent is ready and has no pending write. Only actions
+    /// may have changed the fleet so far.
+    SnapshotHost(HostIndex),
+    /// Lets the second host continue from the last snapshot of the first, without notice and without its connections. It
+    /// is the same host, which is reverted, or one that has never run, which then runs beside the original.
+    RestoreSnapshot(HostIndex, HostIndex),
     /// Submits a write to the agent.
     Write(HostIndex, ClientWrite),
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::history::Boot;
 use crate::network::{LinkFaults, PathFaults};
 use crate::{HostIndex, Time};
 
@@ -67,6 +68,7 @@ pub(crate) enum ProcessState {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostHealth {
     pub(crate) state: ProcessState,
+    pub(crate) boot: Boot,
     /// When the current or last outage (a pause or a stop) began and ended.
     pub(crate) outage_start: Time,
     pub(crate) outage_end: Time,
@@ -84,22 +86,18 @@ pub(crate) struct HostHealth {
     pub(crate) table_fault_end: Time,
     /// When no running host had this host's address, nor this host the address of one.
     pub(crate) undiscoverable_end: Time,
+    /// When a process last exited for a duplicate name, and reported that a peer has its writes.
+    pub(crate) departure_time: Option<Time>,
     /// When a ready process last ended.
     pub(crate) last_ready_time: Time,
     /// The regions with which the host has started.
     pub(crate) regions: BTreeSet<String>,
-    /// The process has restarted without a table.
+    /// A process has restarted without a table, and no start with its new one has ended.
     pub(crate) has_lost_table: bool,
-    /// The host whose node name this one has taken.
-    pub(crate) original_host: Option<HostIndex>,
     /// When such a start was last unfinished while at most half of the hosts were connected to it.
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
     pub(crate) known_hosts: Vec<HostIndex>,
-    /// The owners that an operator has muted on this host.
-    pub(crate) muted_hosts: Vec<HostIndex>,
-    /// Each unmute on this host, with its owner.
-    pub(crate) unmutes: Vec<(HostIndex, Time)>,
     /// The process has started with stored members.
     pub(crate) has_stored_members: bool,
     /// The current address, unless it is the first one.
@@ -152,9 +150,14 @@ pub(crate) struct Health {
 
 impl Health {
     pub(crate) fn new(host_count: usize) -> Self {
-        let stopped_host = HostHealth { outage_end: ONGOING, long_outage_end: ONGOING, ..HostHealth::default() };
+        let create_host = |host| HostHealth {
+            boot: Boot { host, time: Time::ZERO },
+            outage_end: ONGOING,
+            long_outage_end: ONGOING,
+            ..HostHealth::default()
+        };
         Self {
-            hosts: vec![stopped_host; host_count],
+            hosts: (0..host_count).map(create_host).collect(),
             unusable_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
             faulty_path_ends: vec![vec![Time::ZERO; host_count]; host_count],
             open_path_ends: vec![vec![ONGOING; host_count]; host_count],
@@ -204,6 +207,26 @@ impl Health {
         }
         self.last_change_time = now;
         self.update_connections(now);
+    }
+
+    /// Records that the stopped `host` continues as `source` of `snapshot`, which was taken at `snapshot_time`.
+    pub(crate) fn record_restore(
+        &mut self,
+        now: Time,
+        host: HostIndex,
+        snapshot: &Self,
+        source: HostIndex,
+        snapshot_time: Time,
+    ) {
+        self.connection_ends[host] =
+            snapshot.connection_ends[source].iter().map(|&end| end.min(snapshot_time)).collect();
+        let (health, snapshot) = (&mut self.hosts[host], snapshot.hosts[source].clone());
+        (health.boot, health.known_hosts) = (snapshot.boot, snapshot.known_hosts);
+        (health.has_lost_table, health.is_waiting_clone, health.suspensions) = (false, false, snapshot.suspensions);
+        health.suspensions.push(snapshot_time..now);
+        health.regions.extend(snapshot.regions);
+        self.record_long_outage(now, host);
+        self.record_process_state(now, host, ProcessState::Running);
     }
 
     /// Classifies the current outage of `host` as long, whatever its duration.
@@ -408,6 +431,12 @@ impl Health {
                 }
             })
         })
+    }
+
+    /// Returns the components of the hosts that have a process, under the paths that are uncut in either direction.
+    pub(crate) fn find_reachable_components(&self) -> Vec<Option<usize>> {
+        let is_linked = |left, right| !self.is_path_cut(left, right) || !self.is_path_cut(right, left);
+        find_components(self.hosts.len(), |host| self.hosts[host].state != ProcessState::Stopped, is_linked)
     }
 
     /// Returns the components of the running hosts that satisfy `is_included`, under the usable paths.

@@ -2,16 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::DrainState;
+use crate::identity::dots::{DotSet, deserialize_seen_dots};
 
-/// All of an owner's changes up to some version, and its drain state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// All of an owner's changes up to some version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteMark {
-    pub(crate) epoch: u64,
-    /// The version plus one.
-    pub(crate) version_end: u64,
-    /// A drain takes no version, so every mark has the owner's latest state.
-    pub(crate) drain: DrainState,
+    #[serde(deserialize_with = "deserialize_seen_dots")]
+    pub(crate) dots: DotSet,
 }
 
 /// Whether a node's lookups show a [`WriteMark`].

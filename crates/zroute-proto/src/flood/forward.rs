@@ -72,7 +72,8 @@ impl Flooder {
     pub(super) fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
         let priority = Priority::from_transaction(transaction);
         if let Priority::Stop(_) = priority {
-            self.live_stops.push((origin, transaction.header.get_versions().end));
+            let dots = transaction.header.get_dots();
+            self.live_stops.push((origin, dots.writer.get_dot(dots.end - 1)));
         }
         priority
     }

@@ -29,6 +29,7 @@ use self::parts::PartialTransactions;
 use self::recent::RecentItems;
 use self::seen::SeenItems;
 use crate::environment::Environment;
+use crate::identity::dots::Dot;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
 use crate::replicas::ReplicaStore;
@@ -63,8 +64,8 @@ pub(crate) struct Flooder {
     duplicates: DuplicateTransactions,
     /// Arrival of the last item on a bulk channel. Unlike for offers, requested ones count: a fetch would repeat them too.
     bulk_received_at: Option<Time>,
-    /// The owners and version ends of the live transactions that have been forwarded at the priority of stops.
-    live_stops: Vec<(OwnerIndex, u64)>,
+    /// The owners and last dots of the live transactions that have been forwarded at the priority of stops.
+    live_stops: Vec<(OwnerIndex, Dot)>,
 }
 
 impl Flooder {
@@ -72,7 +73,7 @@ impl Flooder {
         self.bulk_received_at
     }
 
-    pub(crate) fn drain_live_stops(&mut self) -> impl Iterator<Item = (OwnerIndex, u64)> {
+    pub(crate) fn drain_live_stops(&mut self) -> impl Iterator<Item = (OwnerIndex, Dot)> {
         self.live_stops.drain(..)
     }
 

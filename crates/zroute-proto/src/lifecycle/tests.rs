@@ -1,13 +1,14 @@
-use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, NAME_CONFLICT_TIMEOUT, OwnRows};
+use super::name_check::NAME_CONFLICT_TIMEOUT;
+use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, OwnRows};
 use crate::config::Contacts;
-use crate::fixture::{EPOCH, Fixture, create_address, create_entry};
+use crate::fixture::{Fixture, create_address, create_entry};
 use crate::network::ConnectionId;
 use crate::state::{Death, LifecycleState};
 use crate::timers::millis;
 
 fn run_with_context(test: impl FnOnce(&mut Context<'_>)) {
     let mut fixture = Fixture::new();
-    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    fixture.replicas.establish_own_rows(&mut fixture.env);
     fixture.publish_links();
     let Fixture { env, topology, detector, replicas, .. } = &mut fixture;
     test(&mut Context { env, topology, detector, replicas });
@@ -24,7 +25,7 @@ fn founder_becomes_fresh_and_publishes_its_table_once() {
         assert_eq!(lifecycle.advance_catch_up(cx, OwnRows { is_unsaved: false, is_awaited: true }), []);
         assert_eq!(
             lifecycle.advance_catch_up(cx, OwnRows::default()),
-            [LifecycleEvent::CaughtUp, LifecycleEvent::Published]
+            [LifecycleEvent::CaughtUp, LifecycleEvent::Published, LifecycleEvent::Ready]
         );
         lifecycle.handle_long_pause(cx);
         assert_eq!((lifecycle.get_state(), cx.replicas.is_frozen()), (LifecycleState::Stale, true));
@@ -41,7 +42,10 @@ fn restart_without_its_fleet_publishes_a_stale_table_after_the_timeout() {
         assert_eq!(lifecycle.check_name(cx), None);
         cx.env.now += FLEET_TIMEOUT;
         assert!(lifecycle.check_name(cx).is_some() && lifecycle.finish_recovery(cx).is_some());
-        assert_eq!(lifecycle.advance_catch_up(cx, OwnRows::default()), [LifecycleEvent::Published]);
+        assert_eq!(
+            lifecycle.advance_catch_up(cx, OwnRows::default()),
+            [LifecycleEvent::Published, LifecycleEvent::Ready]
+        );
         assert_eq!(lifecycle.get_state(), LifecycleState::Stale);
     });
 }
@@ -84,7 +88,7 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
 #[test]
 fn restart_waits_for_the_heartbeat_of_a_long_dead_member_that_has_a_working_path() {
     let mut fixture = Fixture::new();
-    fixture.replicas.open_own_epoch(&mut fixture.env, EPOCH);
+    fixture.replicas.establish_own_rows(&mut fixture.env);
     let index = fixture.add_peer();
     fixture.detector.add_member(index, Death { as_of: fixture.env.now, dead_for: millis(60_000) }, false);
     fixture.connect_neighbor("peer", ConnectionId(1));

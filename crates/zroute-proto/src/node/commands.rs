@@ -103,6 +103,13 @@ impl Node {
         self.with_writer(|writer, cx| writer.handle_check_result(cx, id, generation, failure));
     }
 
+    /// Treats those of `nodes` as muted that have no mute entry, until this node's own name has one. The driver writes
+    /// that last, when it has imported what an earlier release had stored. It must precede the first [`Self::advance`].
+    pub fn set_imported_mutes(&mut self, nodes: Vec<String>) {
+        self.replicas.set_imported_mutes(&mut self.env, nodes);
+        self.dispatch_events();
+    }
+
     /// Replaces the seed addresses, for example after their names were resolved again.
     pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>, has_unresolved_seeds: bool) {
         (self.env.config.seeds, self.env.config.has_unresolved_seeds) = (seeds, has_unresolved_seeds);
@@ -143,15 +150,6 @@ impl Node {
     pub fn repeat_survey(&mut self, now: Time, survey: u64, nodes: Vec<NodeId>) {
         self.observe_time(now);
         self.with_sync(|sync, cx| sync.send_survey(cx, survey, nodes));
-    }
-
-    /// Makes this node stop routing and listing another owner's rows, or resume once it has caught up with that owner.
-    ///
-    /// The node still replicates those rows. The name need not be a member yet. A node cannot mute itself.
-    pub fn set_muted(&mut self, node: &str, is_muted: bool) {
-        let id = NodeId::from_name(node);
-        self.replicas.set_muted(&mut self.env, id, self.topology.get_index(id), is_muted);
-        self.dispatch_events();
     }
 
     /// Ends a dead member's retention period on every node. The member rejoins as usual if its agent runs again.

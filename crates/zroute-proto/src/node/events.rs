@@ -52,18 +52,20 @@ impl Node {
             }),
             WriterEvent::Unrouted { end, class } => self.with_stops(|stops, _| stops.record_own_stop(end, class)),
             WriterEvent::Announced(notice) => {
-                if matches!(notice, Notice::EpochOpened { .. }) {
+                if matches!(notice, Notice::WriterCreated { .. }) {
                     self.stops.record_inherited_stops(&self.env, &self.replicas);
                 }
                 self.flood_notice(&notice, id, None)
             }
-            WriterEvent::RecoveryNeeded { peer, request } => {
+            WriterEvent::RecoveryNeeded { peer, seen, request } => {
                 let connection = self.with_sync(|sync, cx| sync.find_route(cx, peer, true));
                 self.writer.set_recovery_link(self.env.now, connection);
-                self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, request)));
+                self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, seen, request)));
             }
-            WriterEvent::RecoveryAnswered => self.sync.repeat_holder_queries(self.env.now),
-            WriterEvent::DrainChanged => self.with_topology(Topology::invalidate_own_record),
+            WriterEvent::RecoveryAnswered => {
+                self.stops.record_inherited_stops(&self.env, &self.replicas);
+                self.sync.repeat_holder_queries(self.env.now)
+            }
         }
     }
 
@@ -81,9 +83,7 @@ impl Node {
             }
             LifecycleEvent::Established => {
                 self.with_topology(Topology::mark_established);
-                self.supersede_removed_settings();
-                self.with_writer(LocalWriter::open_epoch);
-                self.topology.raise_own_sequence(&self.env, self.replicas[self.env.own_index].replica.epoch.start);
+                self.with_writer(LocalWriter::establish);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
             LifecycleEvent::CaughtUp => {
@@ -95,8 +95,9 @@ impl Node {
                 self.topology.schedule_update(&mut self.env);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
-            LifecycleEvent::Fenced(address) => self.start_handover(address),
-            LifecycleEvent::Published => self.env.events.push_back(Event::Ready),
+            LifecycleEvent::Fenced(address) => self.start_departure(address),
+            LifecycleEvent::Published => self.env.events.push_back(Event::Published),
+            LifecycleEvent::Ready => self.env.events.push_back(Event::Ready),
         }
         self.dispatch_events();
     }

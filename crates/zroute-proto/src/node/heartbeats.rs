@@ -29,7 +29,7 @@ impl Node {
     /// Makes `call` after the tracker has got all stops that have been flooded.
     pub(super) fn with_stops(&mut self, call: impl FnOnce(&mut StopTracker, &mut stops::Context<'_>)) {
         let Self { stops, env, detector, replicas, flooder, .. } = self;
-        flooder.drain_live_stops().for_each(|(index, end)| stops.record_live_stop(index, end));
+        flooder.drain_live_stops().for_each(|(index, dot)| stops.record_live_stop(index, dot));
         let run_time = detector.get_clock().get_run_time(env.now);
         call(stops, &mut stops::Context { env, run_time, replicas });
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 
-use super::Node;
+use super::{MemberView, Node};
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES, StartError, Startup};
 use crate::data::label::{parse_label, parse_region};
 use crate::detector::FailureDetector;
@@ -12,7 +12,6 @@ use crate::environment::Environment;
 use crate::flood::Flooder;
 use crate::lifecycle::{self, Lifecycle, OwnRows};
 use crate::link::LinkSet;
-use crate::log::Damage;
 use crate::replicas::{ReplicaStore, RestoredMember, SavedState};
 use crate::state::{LifecycleState, Liveness};
 use crate::stops::StopTracker;
@@ -20,10 +19,11 @@ use crate::stored_member::StoredMember;
 use crate::sync::{HolderCheck, Synchronizer};
 use crate::timers::{Time, Timer};
 use crate::topology::Topology;
-use crate::writer::{self, LocalWriter};
+use crate::wire::Removal;
+use crate::writer::LocalWriter;
 
 /// Returns contacts for a node that has lost their file, from the `members` of its previous table.
-fn derive_contacts(members: &[RestoredMember]) -> Option<Contacts> {
+fn derive_contacts(members: &[&RestoredMember]) -> Option<Contacts> {
     let others = members.iter().take(MAX_STORED_ADDRESSES).map(|member| member.record.address).collect();
     let member_count = 1 + members.len();
     (member_count > 1).then(|| Contacts { others, alive_count: member_count, member_count, ..Contacts::default() })
@@ -41,21 +41,27 @@ impl Node {
         regions.insert(0, (replicas[own_index].region, config.region.clone()));
         let mut env = Environment::new(config, own_index, now, unix_time_us, seed);
         let has_log = replay.is_some();
-        let mut writer = LocalWriter::new(boot_id);
-        let is_log_whole = replay.as_ref().is_some_and(|replay| replay.damage == Damage::None);
-        writer.set_original_log(is_log_whole && contacts.as_ref().is_some_and(|contacts| !contacts.is_copy));
-        let log_epoch = replay.as_ref().map_or(0, |replay| replay.get_versions().0.start);
-        let restored_members = replicas.restore_state(&mut env, log_epoch, |env, replicas, shown| {
-            let cx = &mut writer::Context {
-                env,
-                state: LifecycleState::CheckingName,
-                run_time: Default::default(),
-                replicas,
-            };
-            writer.restore_rows(cx, replay.unwrap_or_default(), shown)
-        })?;
-        let mut contacts = contacts.or_else(|| derive_contacts(&restored_members));
-        if replicas[own_index].is_monotonic && restored_members.is_empty() {
+        let replay = replay.unwrap_or_default();
+        if let Some(node) = replay.get_node().filter(|node| *node != env.config.node) {
+            return Err(StartError::ForeignLog(node.into()));
+        }
+        let logged_dots = replay.get_snapshot().map(|snapshot| snapshot.seen.clone()).unwrap_or_default();
+        let restored_members = replicas.restore_state(&mut env, replay)?;
+        if replicas.get_table_writers().table_id == 0 {
+            replicas.get_table_writers_mut().table_id = env.rng.random_range(1..=u64::MAX);
+        }
+        let own_dots = replicas[own_index].replica.get_seen();
+        let is_disk_behind = !logged_dots.is_superset(own_dots);
+        if is_disk_behind {
+            env.counters.recovered_snapshots += 1;
+            tracing::warn!("recovered changes that the log lacked from the previous table");
+        }
+        let writer = LocalWriter::new(!has_log && own_dots.is_empty(), is_disk_behind);
+        let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
+        let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
+        let mut contacts = contacts.or_else(|| derive_contacts(&listed_members));
+        let has_verified_table = replicas[own_index].is_monotonic && !replicas.get_table_writers().is_unverified;
+        if has_verified_table && listed_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
             let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
             members.retain(StoredMember::is_removed);
@@ -63,7 +69,7 @@ impl Node {
                 Some(Contacts { others, purged, members, alive_count: 1, member_count: 1, ..Contacts::default() });
         }
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
-        if replicas[own_index].is_monotonic {
+        if has_verified_table {
             lifecycle.resume_own_rows(replicas.has_saved_all_own_rows());
         }
         let mut node = Self {
@@ -77,14 +83,15 @@ impl Node {
             writer,
             lifecycle,
             propagation: Default::default(),
-            mutes: Default::default(),
-            mute_recovery: Default::default(),
-            handover: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };
-        for RestoredMember { index, record, death } in restored_members {
+        if let Some(removal) = node.replicas[own_index].replica.history.get_removal() {
+            node.topology.merge_removal(&mut node.env, own_index, removal);
+        }
+        for RestoredMember { index, record, removal, death } in restored_members {
             node.topology.add_member(index, node.replicas[index].region, record);
+            node.merge_removal(index, removal.as_ref());
             node.detector.add_member(index, death, node.replicas[index].liveness == Liveness::Unverified);
         }
         node.dispatch_events();
@@ -127,15 +134,19 @@ impl Node {
         }
         self.with_lifecycle(Lifecycle::update_query_times);
         self.lifecycle.observe_holders(self.writer.is_disk_behind(), self.sync.count_regional_witnesses());
-        // Without evidence of an earlier process, the epoch does not wait for the holders. The fresh table still does.
+        // Without evidence of an earlier process, this step does not wait for the holders. The fresh table still does.
         let has_history = self.lifecycle.is_restart(&self.replicas);
-        if self.get_state() == LifecycleState::Recovering
+        if matches!(self.get_state(), LifecycleState::Recovering | LifecycleState::AwaitingQuorum)
             && (!has_history || self.check_disk())
             && let Some(event) = self.with_lifecycle(Lifecycle::finish_recovery)
         {
             self.dispatch_lifecycle_event(event);
         }
-        if matches!(self.get_state(), LifecycleState::CatchingUp | LifecycleState::Stale) {
+        if self.get_state() == LifecycleState::Recovering && !self.is_receiving_own_rows() {
+            let events = self.with_lifecycle(Lifecycle::postpone_quorum);
+            events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
+        }
+        if self.get_state().is_catching_up() {
             let mut own_rows = self.check_own_rows();
             own_rows.is_awaited |= awaits_seed;
             let events = self.with_lifecycle(|lifecycle, cx| lifecycle.advance_catch_up(cx, own_rows));
@@ -145,14 +156,35 @@ impl Node {
             }
             events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
         }
+        self.record_table_verification();
+        self.advance_departure();
         self.lifecycle.schedule_check(&mut self.env);
     }
 
-    /// Tells the peers that this process can end its routes, once it accepts writes.
-    pub(super) fn publish_readiness(&mut self) {
-        if !self.topology[self.env.own_index].record.is_ready && self.get_state().accepts_writes() {
-            self.with_topology(Topology::mark_ready);
+    /// Saves whether the next process with this table must repeat the wait for the fleet.
+    fn record_table_verification(&mut self) {
+        let has_met_nobody = self.get_state() == LifecycleState::Stale && self.sync.is_holder_check_open();
+        let is_unverified =
+            self.lifecycle.needs_quorum(&self.replicas) || (has_met_nobody && self.lifecycle.has_lost_table());
+        if !self.is_fenced() && self.replicas.get_table_writers().is_unverified != is_unverified {
+            self.replicas.get_table_writers_mut().is_unverified = is_unverified;
         }
+    }
+
+    /// Tells the peers that this process can end its routes, once it accepts writes, and which writer it knows last.
+    pub(super) fn publish_readiness(&mut self) {
+        self.with_topology(Topology::update_readiness);
+        let last_writer = self.replicas[self.env.own_index].replica.history.find_last_writer();
+        self.with_topology(|topology, cx| topology.update_last_writer(cx, last_writer));
+    }
+
+    fn is_receiving_own_rows(&self) -> bool {
+        self.writer.is_recovering(self.get_run_time()) || self.find_ahead_holder().is_some()
+    }
+
+    /// Returns a live member whose last answer had rows of this node that it lacks.
+    pub(super) fn find_ahead_holder(&self) -> Option<MemberView<'_>> {
+        self.sync.iter_ahead_holders().filter_map(|id| self.get_member(id)).find(|member| member.is_alive)
     }
 
     fn check_own_rows(&mut self) -> OwnRows {
@@ -164,7 +196,7 @@ impl Node {
 
     /// Asks the peers that may hold rows which the disk lacks. Returns whether the start need not wait for any.
     fn check_disk(&mut self) -> bool {
-        let run_time = self.detector.get_clock().get_run_time(self.env.now);
+        let run_time = self.get_run_time();
         let check = HolderCheck {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),

@@ -8,11 +8,11 @@ use std::time::Duration;
 use super::rounds::{LocalQuery, RoundId};
 use super::{Context, RETRY_INTERVAL};
 use crate::data::label::NodeId;
-use crate::data::version_set::VersionSet;
 use crate::data::write_mark::{MarkVisibility, WriteMark};
 use crate::durations::assert_ascending;
 use crate::limits::MAX_HOP_COUNT;
 use crate::network::{Channel, ConnectionId};
+use crate::range_set::RangeSet;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::{Message, PropagationAnswer, PropagationQuery};
 
@@ -92,8 +92,12 @@ pub(super) struct OpenQueries {
     batches: BTreeMap<ConnectionId, (Vec<PropagationQuery>, Vec<PropagationAnswer>)>,
 }
 
-fn collect_indexes(answers: &[(DestinationIndex, MarkVisibility)], expected: MarkVisibility) -> VersionSet {
-    answers.iter().filter(|(_, visibility)| *visibility == expected).map(|(index, _)| u64::from(*index)).collect()
+fn collect_indexes(answers: &[(DestinationIndex, MarkVisibility)], expected: MarkVisibility) -> RangeSet<u64> {
+    answers
+        .iter()
+        .filter(|(_, visibility)| *visibility == expected)
+        .map(|(index, _)| u64::from(*index)..u64::from(*index) + 1)
+        .collect()
 }
 
 impl OpenQueries {
@@ -110,7 +114,8 @@ impl OpenQueries {
     }
 
     fn open_query(&mut self, cx: &mut Context<'_>, source: Source, query: &PropagationQuery) {
-        let (&PropagationQuery { owner, mark, .. }, cost) = (query, QUERY_BASE_COST + query.destinations.len());
+        let &PropagationQuery { owner, ref mark, .. } = query;
+        let cost = QUERY_BASE_COST + query.destinations.len() + 4 * mark.dots.count_ranges();
         if self.total_cost + cost > MAX_TOTAL_COST {
             return;
         }
@@ -125,12 +130,13 @@ impl OpenQueries {
         }
         for (&connection, indexes) in &branches {
             let destinations = indexes.iter().flatten().map(|index| query.destinations[usize::from(*index)]).collect();
-            let branch = PropagationQuery { id, owner, mark, hop_count: query.hop_count + 1, destinations };
+            let branch =
+                PropagationQuery { id, owner, mark: mark.clone(), hop_count: query.hop_count + 1, destinations };
             self.batches.entry(connection).or_default().0.push(branch);
             cx.schedule_batch();
         }
         let expires_at = cx.env.now + WATCH_DURATION;
-        self.watches.extend(own_index.map(|index| Watch { query: id, index, owner, mark, expires_at }));
+        self.watches.extend(own_index.map(|index| Watch { query: id, index, owner, mark: mark.clone(), expires_at }));
         let unanswered_count = branches.values().map(Vec::len).sum::<usize>() + usize::from(own_index.is_some());
         let expires_at = cx.env.now + QUERY_LIFETIME;
         cx.env.timers.schedule(Timer::Propagation, expires_at);
@@ -146,7 +152,9 @@ impl OpenQueries {
         let Some(mut indexes) = query.branches.remove(&connection) else { return };
         let destination_count = indexes.len() as u64;
         for (set, visibility) in [(&answer.shown, MarkVisibility::Shown), (&answer.muted, MarkVisibility::Muted)] {
-            let branch_indexes = Vec::from_iter(set.iter().take_while(|index| *index < destination_count));
+            let branch_indexes = Vec::from_iter(
+                set.get_ranges().iter().cloned().flatten().take_while(|index| *index < destination_count),
+            );
             if cx.links.admit_work(cx.env, connection, branch_indexes.len()) {
                 let new_indexes = branch_indexes.into_iter().filter_map(|index| indexes[index as usize].take());
                 new_indexes.for_each(|index| query.add_answer(cx, index, visibility));

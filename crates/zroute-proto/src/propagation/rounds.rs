@@ -125,7 +125,7 @@ impl Rounds {
         }
         self.member_revision = Some(cx.replicas.get_member_revision());
         let mut previous_members = std::mem::take(&mut self.members);
-        for member in cx.replicas.iter().filter(|member| !member.is_purged) {
+        for member in cx.replicas.iter().filter(|member| member.is_listed()) {
             let state = if member.is_alive() { MemberState::Pending } else { MemberState::Unreachable };
             self.members.insert(member.id, state);
             let previous_state = previous_members.remove(&member.id);
@@ -144,10 +144,13 @@ impl Rounds {
     pub(super) fn take_due_queries(&mut self, cx: &Context<'_>) -> Vec<LocalQuery> {
         let mut queries = Vec::new();
         for (&id, round) in self.rounds.iter_mut().filter(|(_, round)| round.query_at <= cx.env.now) {
-            let mark = *round.mark.get_or_insert_with(|| {
-                self.next_round_at = cx.env.now + ROUND_INTERVAL;
-                cx.replicas.create_write_mark(cx.env, round.version)
-            });
+            let mark = round
+                .mark
+                .get_or_insert_with(|| {
+                    self.next_round_at = cx.env.now + ROUND_INTERVAL;
+                    cx.replicas.create_write_mark(cx.env, round.version)
+                })
+                .clone();
             round.query_at = cx.env.now + RETRY_INTERVAL;
             let live_members = round.unconfirmed.iter().filter(|(_, state)| **state != MemberState::Unreachable);
             let mut destinations = Vec::from_iter(live_members.map(|(id, _)| *id));

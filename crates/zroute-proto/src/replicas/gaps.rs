@@ -9,9 +9,7 @@ use super::{OwnerState, ReplicaStore};
 
 impl OwnerState {
     fn lacks_earlier_changes(&self) -> bool {
-        let replica = &self.replica;
-        replica.get_watermark() < replica.versions.get_end().max(self.sliced_end)
-            || replica.has_withdrawal_of_later_epoch()
+        self.is_sliced || self.replica.history.has_gap() || self.replica.iter_deferred_changes().next().is_some()
     }
 }
 
@@ -19,8 +17,10 @@ impl ReplicaStore {
     /// Records whether an owner has a gap. Call it before the commit that may open one.
     pub(super) fn update_gap(&mut self, index: OwnerIndex) {
         let member = &self.members[index];
-        let has_gap =
-            member.lacks_earlier_changes() && member.may_be_alive() && member.shows_rows() && !member.drain.is_drained;
+        let has_gap = member.lacks_earlier_changes()
+            && member.may_be_alive()
+            && member.shows_rows()
+            && !member.replica.is_drained();
         self.store.table.set_owner_gap(index, has_gap);
     }
 
@@ -40,11 +40,10 @@ mod tests {
     use crate::data::change::{Change, ChangeIter};
     use crate::data::change_set::ChangeSet;
     use crate::data::transaction::{Transaction, TransactionHeader};
-    use crate::fixture::{Fixture, START, create_changes, create_transaction};
+    use crate::fixture::{Fixture, START, create_changes, create_head, create_transaction};
     use crate::limits::MAX_ATOMIC_CHANGES;
     use crate::replicas::StagedSlice;
     use crate::state::{Class, Liveness};
-    use crate::wire::{DrainState, OwnerHead};
 
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Answer {
@@ -58,8 +57,7 @@ mod tests {
         let index = fixture.add_peer();
         let Fixture { env, replicas, .. } = &mut fixture;
         replicas.mark_alive(env, index, START);
-        let coverage = replicas[index].replica.get_coverage();
-        replicas.accept_head(env, index, OwnerHead { coverage, drain: DrainState::default() });
+        replicas.accept_head(env, index, create_head(0));
         (fixture, index)
     }
 

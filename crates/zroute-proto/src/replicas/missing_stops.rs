@@ -2,9 +2,20 @@
 
 use zroute_table::OwnerIndex;
 
-use super::ReplicaStore;
+use super::{OwnerState, ReplicaStore};
 use crate::data::change::Change;
 use crate::environment::Environment;
+
+impl OwnerState {
+    /// Returns the version below which the replica has all that the owner has committed. Versions rise along a history.
+    pub(crate) fn find_complete_end(&self) -> u64 {
+        let history = &self.replica.history;
+        let first_missing =
+            history.has_gap().then(|| history.list_missing_dots().iter_ranges().map(|range| range.start).min());
+        // The owner's own dots can have a gap, after a failed log write.
+        first_missing.flatten().unwrap_or_else(|| history.get_seen().get_version_end()).max(self.confirmed_end)
+    }
+}
 
 impl ReplicaStore {
     /// Masks an owner while a stop that it has committed `is_missing`.
@@ -19,6 +30,7 @@ impl ReplicaStore {
     pub(crate) fn find_own_stop_end(&self, env: &Environment) -> u64 {
         let rows = self.get_own_table(env).iter_rows(env.own_index);
         let row_ends = rows.filter(|row| !Change::from(*row).is_routable()).map(|row| row.version + 1);
-        row_ends.fold(self.members[env.own_index].replica.delete_bounds.delete_end.version, u64::max)
+        let last_delete = self.members[env.own_index].replica.history.get_deletes().get_last_delete();
+        row_ends.fold(if last_delete == 0 { 0 } else { last_delete + 1 }, u64::max)
     }
 }

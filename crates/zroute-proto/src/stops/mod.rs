@@ -18,6 +18,7 @@ use self::own::OwnStops;
 use self::replica::ReplicaStops;
 use crate::durations::{FLOOD_GRACE, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
+use crate::identity::dots::Dot;
 use crate::owner_map::OwnerMap;
 use crate::replicas::ReplicaStore;
 use crate::state::{Class, SummaryUpdate};
@@ -27,9 +28,9 @@ use crate::wire::Summary;
 /// An owner is masked this long after its last heartbeat whose stops the replica has.
 const STOP_TIMEOUT: Duration = millis(4500);
 /// A stop gets this long to follow its heartbeat, also if the previous one is old because a node on the path has paused.
-const MIN_STOP_GRACE: Duration = millis(1500);
+const MIN_STOP_GRACE: Duration = millis(900);
 /// A mask ends only if no other stop is due within this time, so a replica that stays about one timeout behind does not flap.
-const UNMASK_MARGIN: Duration = millis(1000);
+const UNMASK_MARGIN: Duration = millis(800);
 /// Interval at which the replicas of masked owners are checked.
 const CHECK_INTERVAL: Duration = millis(50);
 
@@ -77,9 +78,13 @@ impl StopTracker {
         self.own.add_stop(end, class);
     }
 
-    /// Records a transaction of any owner, ending at the version `end`, that has been flooded at the priority of stops.
-    pub(crate) fn record_live_stop(&mut self, index: OwnerIndex, end: u64) {
-        if index == self.own_index { self.own.add_live_stop(end) } else { self.get_owner_mut(index).add_live_stop(end) }
+    /// Records a transaction of any owner, whose last change is `last_dot`, that has been flooded at the priority of stops.
+    pub(crate) fn record_live_stop(&mut self, index: OwnerIndex, last_dot: Dot) {
+        if index == self.own_index {
+            self.own.add_live_stop(last_dot.version + 1)
+        } else {
+            self.get_owner_mut(index).add_live_stop(last_dot)
+        }
     }
 
     fn get_owner_mut(&mut self, index: OwnerIndex) -> &mut ReplicaStops {
@@ -110,7 +115,8 @@ impl StopTracker {
 
     fn check_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
         let (stops, member) = (&mut self.owners[index], &cx.replicas[index]);
-        let mut deadline = stops.remove_covered_summaries(member.replica.get_watermark(), &member.replica.versions);
+        let mut deadline =
+            stops.remove_covered_summaries(member.find_complete_end(), member.replica.history.get_seen());
         if !member.is_alive() && deadline.take_if(|deadline| *deadline <= cx.run_time).is_some() {
             // Its return needs a confirmation, which covers these stops.
             stops.clear_summaries();

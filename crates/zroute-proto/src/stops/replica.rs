@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::data::version_set::VersionSet;
+use crate::identity::dots::{Dot, DotSet};
 use crate::wire::{StopOrigin, Summary};
 
 /// Beyond this many uncovered summaries, each replaces the last one and takes over its deadline.
@@ -28,19 +28,19 @@ struct PendingSummary {
 pub(super) struct ReplicaStops {
     /// The last summary that the replica has covered.
     covered: Option<Summary>,
-    /// The ends of the live stops that have arrived and are later than `covered`, in ascending order.
-    live_stop_ends: Vec<u64>,
+    /// The last dots of the live stops that have arrived and are later than `covered`, in ascending order of version.
+    live_stops: Vec<Dot>,
     /// In the order of their arrival.
     pending: Vec<PendingSummary>,
 }
 
 impl ReplicaStops {
-    pub(super) fn add_live_stop(&mut self, end: u64) {
-        if self.covered.is_none_or(|covered| end > covered.stop_end)
-            && self.live_stop_ends.len() < MAX_LIVE_STOPS
-            && let Err(position) = self.live_stop_ends.binary_search(&end)
+    pub(super) fn add_live_stop(&mut self, last_dot: Dot) {
+        if self.covered.is_none_or(|covered| last_dot.version >= covered.stop_end)
+            && self.live_stops.len() < MAX_LIVE_STOPS
+            && let Err(position) = self.live_stops.binary_search_by_key(&last_dot.version, |dot| dot.version)
         {
-            self.live_stop_ends.insert(position, end);
+            self.live_stops.insert(position, last_dot);
         }
     }
 
@@ -55,12 +55,12 @@ impl ReplicaStops {
         self.pending = Vec::new();
     }
 
-    /// Removes each summary that a replica with `watermark` and `versions` covers, and all earlier ones. Returns the
+    /// Removes each summary that a replica with the dots `seen`, and all below `complete_end`, covers, and all earlier ones. Returns the
     /// deadline of the first that remains.
-    pub(super) fn remove_covered_summaries(&mut self, watermark: u64, versions: &VersionSet) -> Option<Duration> {
+    pub(super) fn remove_covered_summaries(&mut self, complete_end: u64, seen: &DotSet) -> Option<Duration> {
         let mut covered_count = 0;
         for position in 0..self.pending.len() {
-            if self.pending[position].summary.is_some_and(|summary| self.cover_summary(summary, watermark, versions)) {
+            if self.pending[position].summary.is_some_and(|summary| self.cover_summary(summary, complete_end, seen)) {
                 covered_count = position + 1;
             }
         }
@@ -72,7 +72,7 @@ impl ReplicaStops {
     }
 
     /// Returns whether the replica covers `summary`, and if so counts from it.
-    fn cover_summary(&mut self, summary: Summary, watermark: u64, versions: &VersionSet) -> bool {
+    fn cover_summary(&mut self, summary: Summary, complete_end: u64, seen: &DotSet) -> bool {
         let is_earlier = |covered: Summary| {
             summary.stop_end < covered.stop_end
                 && covered.stop_count.wrapping_sub(summary.stop_count) < MAX_REORDERED_STOPS
@@ -80,22 +80,22 @@ impl ReplicaStops {
         if self.covered.is_some_and(is_earlier) {
             return true;
         }
-        let stop_ends = &self.live_stop_ends[..self.live_stop_ends.partition_point(|end| *end <= summary.stop_end)];
-        let has_applied = |ends: &[u64], count: u16| {
-            ends.len() == usize::from(count) && ends.iter().all(|end| versions.contains(end - 1))
-        };
+        let stops = &self.live_stops[..self.live_stops.partition_point(|dot| dot.version < summary.stop_end)];
+        let has_applied =
+            |dots: &[Dot], count: u16| dots.len() == usize::from(count) && dots.iter().all(|dot| seen.contains(*dot));
         let has_all_since_origin = |origin: StopOrigin| {
-            let first_position = stop_ends.partition_point(|end| origin.live_count == 0 || *end < origin.first_end);
-            watermark.max(self.covered.map_or(0, |covered| covered.stop_end)) >= origin.inherited_end
-                && has_applied(&stop_ends[first_position..], origin.live_count.into())
+            let first_position =
+                stops.partition_point(|dot| origin.live_count == 0 || dot.version + 1 < origin.first_end);
+            complete_end.max(self.covered.map_or(0, |covered| covered.stop_end)) >= origin.inherited_end
+                && has_applied(&stops[first_position..], origin.live_count.into())
         };
-        let is_covered = watermark >= summary.stop_end
+        let is_covered = complete_end >= summary.stop_end
             || self
                 .covered
-                .is_some_and(|covered| has_applied(stop_ends, summary.stop_count.wrapping_sub(covered.stop_count)))
+                .is_some_and(|covered| has_applied(stops, summary.stop_count.wrapping_sub(covered.stop_count)))
             || summary.origin.is_some_and(has_all_since_origin);
         if is_covered {
-            self.live_stop_ends = self.live_stop_ends[stop_ends.len()..].to_vec();
+            self.live_stops = self.live_stops[stops.len()..].to_vec();
             self.covered = Some(summary);
         }
         is_covered

@@ -1,5 +1,7 @@
 use super::*;
-use crate::data::version_set::VersionSet;
+use crate::identity::dots::{DotSet, WriterId};
+
+const WRITER: WriterId = WriterId(1);
 
 const DEADLINE: Duration = millis(4000);
 
@@ -7,14 +9,17 @@ const DEADLINE: Duration = millis(4000);
 struct Pair {
     own: OwnStops,
     replica: ReplicaStops,
-    versions: VersionSet,
+    versions: DotSet,
 }
 
 impl Pair {
     fn new() -> Self {
         // The count wraps in each test.
-        let mut pair =
-            Self { own: OwnStops::new(u16::MAX), replica: ReplicaStops::default(), versions: (0..10).into() };
+        let mut pair = Self {
+            own: OwnStops::new(u16::MAX),
+            replica: ReplicaStops::default(),
+            versions: WRITER.get_dots(0..10).into(),
+        };
         assert_eq!(pair.send_heartbeat(DEADLINE), None);
         pair
     }
@@ -25,12 +30,12 @@ impl Pair {
     }
 
     fn deliver_live_stop(&mut self, version: u64) {
-        self.replica.add_live_stop(version + 1);
-        self.versions.insert(version..version + 1);
+        self.replica.add_live_stop(WRITER.get_dot(version));
+        self.versions.insert(WRITER.get_dot(version));
     }
 
     fn find_deadline(&mut self) -> Option<Duration> {
-        self.replica.remove_covered_summaries(self.versions.find_gap(0), &self.versions)
+        self.replica.remove_covered_summaries(self.versions.find_gap(WRITER.get_dot(0)), &self.versions)
     }
 
     fn send_heartbeat(&mut self, deadline: Duration) -> Option<Duration> {
@@ -53,7 +58,7 @@ fn replica_behind_a_gap_covers_a_summary_only_with_every_live_stop() {
             pair.deliver_live_stop(version);
         }
         assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
-        pair.replica.add_live_stop(missing_version + 1);
+        pair.replica.add_live_stop(WRITER.get_dot(missing_version));
         assert_eq!(pair.find_deadline(), Some(DEADLINE), "the stop has not been applied");
         pair.deliver_live_stop(missing_version);
         assert_eq!(pair.find_deadline(), None);
@@ -72,7 +77,7 @@ fn stop_in_a_bulk_transaction_needs_all_versions_and_keeps_its_deadline() {
         pair.deliver_live_stop(version);
         assert_eq!(pair.send_heartbeat(DEADLINE + millis(version)), Some(DEADLINE));
     }
-    pair.versions.insert(10..1000);
+    pair.versions.insert(WRITER.get_dots(10..1000));
     assert_eq!(pair.find_deadline(), None);
 }
 

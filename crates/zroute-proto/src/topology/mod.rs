@@ -3,7 +3,6 @@
 mod dialing;
 mod graph;
 mod link_map;
-mod mutes;
 mod next_hop;
 mod peering;
 mod record_pacing;
@@ -42,7 +41,7 @@ use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{DrainState, LinkRecord};
+use crate::wire::LinkRecord;
 
 /// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
 const MIN_TOPOLOGY_INTERVAL: Duration = millis(10);
@@ -108,9 +107,8 @@ impl Topology {
             superseded_incarnation: None,
             is_established: false,
             is_ready: false,
-            drain: DrainState::default(),
-            committed_end: 0,
-            mutes: None,
+            is_provisional: false,
+            last_writer: None,
             links: Vec::new(),
         };
         let mut topology = Self {

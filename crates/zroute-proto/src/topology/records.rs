@@ -8,15 +8,16 @@ use zroute_table::OwnerIndex;
 use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use super::{Context, Topology};
-use crate::data::gaps::GAP_KIND_MODULUS;
 use crate::data::label::{NodeId, is_label};
-use crate::encoding::count_encoded_bytes;
+use crate::encoding::{count_encoded_bytes, hash_pair};
 use crate::environment::Environment;
+use crate::identity::dots::WriterId;
+use crate::identity::removal::MAX_REMOVED_WRITERS;
 use crate::limits::{MAX_LINKS, SEQUENCE_JUMP, SEQUENCE_LIMIT};
 use crate::rate_limiter::Rate;
 use crate::rejection::{InputError, RejectionReason};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::{DrainState, LinkRecord, MapEntry, MuteState, Notice, Phase, RecordLink};
+use crate::wire::{LinkRecord, MapEntry, Notice, Phase, RecordLink};
 
 /// Least time between two records, plus [`RECORD_INTERVAL_PER_LINK`] for each link, since large records cost more.
 const MIN_RECORD_INTERVAL: Duration = millis(60);
@@ -26,6 +27,9 @@ const RECORD_INTERVAL_PER_LINK: Duration = millis(2);
 const MAX_UNPUBLISHED_SILENCE: Duration = millis(2000);
 /// A record can list adjacencies whose connections have closed, besides the open ones.
 const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
+
+/// Two copies of one memory must choose different incarnations, which both keep their order among other processes.
+const MAX_INCARNATION_STEP: u64 = 1 << 20;
 
 /// Bytes of one member's link records and other notices. Every node forwards each of them.
 const NOTICE_RATE: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
@@ -52,10 +56,10 @@ fn validate_entry(entry: &MapEntry) -> Result<(), InputError> {
         "an invalid node or region name"
     } else if record.links.len() > MAX_RECORD_LINKS || !record.links.is_sorted_by(|left, right| left.id < right.id) {
         "too many links, or links out of order"
-    } else if record.sequence >= SEQUENCE_LIMIT || record.drain.sequence >= SEQUENCE_LIMIT {
+    } else if record.sequence >= SEQUENCE_LIMIT {
         "a sequence above the limit"
-    } else if record.mutes.as_ref().is_some_and(|mutes| !mutes.is_recordable()) {
-        "invalid or too many mutes"
+    } else if entry.removal.as_ref().is_some_and(|removal| removal.writers.len() > MAX_REMOVED_WRITERS) {
+        "too many removed writers"
     } else {
         return Ok(());
     };
@@ -69,7 +73,7 @@ pub(crate) enum EntryKind {
     Outdated,
     /// It has this node's name: it is its own, an earlier process's, or that of a live process with the same name.
     Own,
-    /// Only its removal or its mutes are later than those held.
+    /// Only its removal is new.
     Removal(OwnerIndex),
     Update(OwnerIndex),
     /// The member is in another region now.
@@ -98,37 +102,34 @@ impl Topology {
         schedule_record(cx.env, cx.links.get_adjacencies().len());
     }
 
-    /// Publishes at once that this node has opened an epoch.
+    /// Publishes at once that this node has checked its disk.
     pub(crate) fn mark_established(&mut self, cx: &mut Context<'_>) {
         Arc::make_mut(&mut self.members[cx.env.own_index].record).is_established = true;
         cx.env.timers.schedule(Timer::OwnRecord, cx.env.now);
         self.invalidate_own_record(cx);
     }
 
-    /// Publishes that this node has ended its start.
-    pub(crate) fn mark_ready(&mut self, cx: &mut Context<'_>) {
-        Arc::make_mut(&mut self.members[cx.env.own_index].record).is_ready = true;
-        self.invalidate_own_record(cx);
-    }
-
-    /// Publishes this node's `mutes` at once, if a record can have them.
-    pub(crate) fn set_own_mutes(&mut self, cx: &mut Context<'_>, mutes: &MuteState) {
-        let mutes = mutes.is_recordable().then(|| Box::new(mutes.clone()));
-        if self.members[cx.env.own_index].record.mutes != mutes {
-            Arc::make_mut(&mut self.members[cx.env.own_index].record).mutes = mutes;
-            cx.env.timers.schedule(Timer::OwnRecord, cx.env.now);
+    /// Publishes whether this node accepts writes, and whether it does so before the end of its start.
+    pub(crate) fn update_readiness(&mut self, cx: &mut Context<'_>) {
+        let (record, readiness) = (
+            &mut self.members[cx.env.own_index].record,
+            (cx.state.accepts_writes(), cx.state.accepts_writes() && cx.state.get_phase() != Phase::Ready),
+        );
+        if (record.is_ready, record.is_provisional) != readiness {
+            let record = Arc::make_mut(record);
+            (record.is_ready, record.is_provisional) = readiness;
             self.invalidate_own_record(cx);
         }
     }
 
-    /// Makes the next record supersede those of all processes before the epoch `epoch_start`, whatever their clocks were.
-    pub(crate) fn raise_own_sequence(&mut self, env: &Environment, epoch_start: u64) {
-        // Otherwise the clock has chosen the epoch, and the first sequence too.
-        if epoch_start >= env.get_unix_time_us() + GAP_KIND_MODULUS {
-            let own = &self.members[env.own_index].record;
-            let record = LinkRecord { sequence: own.sequence.max(epoch_start), ..LinkRecord::clone(own) };
-            self.members.replace_record(env.own_index, record.into());
+    /// Publishes the last writer of this node's name.
+    pub(crate) fn update_last_writer(&mut self, cx: &mut Context<'_>, last_writer: Option<WriterId>) {
+        let record = &mut self.members[cx.env.own_index].record;
+        if record.last_writer == last_writer {
+            return;
         }
+        Arc::make_mut(record).last_writer = last_writer;
+        self.invalidate_own_record(cx);
     }
 
     /// Issues a record soon even if the links are unchanged.
@@ -164,8 +165,6 @@ impl Topology {
     pub(crate) fn issue_own_record(
         &mut self,
         cx: &mut Context<'_>,
-        drain: DrainState,
-        committed_end: u64,
         is_routable: impl Fn(OwnerIndex) -> bool,
     ) -> Option<Notice> {
         if !cx.state.is_joined() {
@@ -199,8 +198,7 @@ impl Topology {
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
         let sequence = member.record.sequence + 1;
-        let committed_end = if drain == DrainState::default() { 0 } else { committed_end };
-        let record = LinkRecord { links, drain, committed_end, sequence, ..LinkRecord::clone(&member.record) };
+        let record = LinkRecord { links, sequence, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);
@@ -216,9 +214,9 @@ impl Topology {
             return Ok(if entry.record.sequence >= SEQUENCE_LIMIT / 2 { EntryKind::Outdated } else { EntryKind::Own });
         }
         let held = self.members.get(id);
-        if held.is_some_and(|held| {
-            entry.record.sequence <= held.sequence && entry.removal <= held.removal && !held.lacks_mutes_of(entry)
-        }) {
+        if held
+            .is_some_and(|held| entry.record.sequence <= held.sequence && !held.lacks_removal(entry.removal.as_ref()))
+        {
             return Ok(EntryKind::Outdated);
         }
         self.admit_record(env.now, id, &entry.record)?;
@@ -278,14 +276,20 @@ impl Topology {
     /// Makes this node's next record supersede an [`EntryKind::Own`].
     pub(crate) fn supersede_entry(&mut self, cx: &mut Context<'_>, entry: &MapEntry) -> Option<DuplicateName> {
         let (other, own) = (&entry.record, &self.members[cx.env.own_index]);
-        let is_other_process = other.incarnation != cx.env.incarnation;
-        if other.sequence < own.record.sequence || !is_other_process {
+        let is_last_record = (other.incarnation, other.sequence, &other.links)
+            == (cx.env.incarnation, own.record.sequence, &own.record.links);
+        if other.sequence < own.record.sequence || is_last_record {
             return None;
+        }
+        if other.incarnation == cx.env.incarnation {
+            // This process has never issued that record, so its memory was reverted or copied. It is another process now.
+            cx.env.incarnation += 1 + hash_pair(other.sequence, own.record.sequence) % MAX_INCARNATION_STEP;
         }
         // A higher sequence alone is no proof: records of an ended process can arrive one after another.
         let is_alive = own.record.superseded_incarnation == Some(other.incarnation)
             && other.superseded_incarnation == Some(cx.env.incarnation);
         let record = LinkRecord {
+            incarnation: cx.env.incarnation,
             sequence: other.sequence + SEQUENCE_JUMP,
             superseded_incarnation: cx.state.is_joined().then_some(other.incarnation),
             ..LinkRecord::clone(&own.record)

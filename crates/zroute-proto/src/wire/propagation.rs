@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::data::label::NodeId;
-use crate::data::version_set::VersionSet;
 use crate::data::write_mark::WriteMark;
+use crate::range_set::RangeSet;
 
 /// Asks each destination to answer once its lookups show `mark`. The receiver passes it on to the other destinations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct PropagationAnswer {
     /// The id of the query.
     pub id: u64,
     /// The destinations whose lookups show the write.
-    pub shown: VersionSet,
+    pub shown: RangeSet<u64>,
     /// The destinations that have muted the owner.
-    pub muted: VersionSet,
+    pub muted: RangeSet<u64>,
 }

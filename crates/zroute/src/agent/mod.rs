@@ -12,6 +12,7 @@ mod log_thread;
 mod maintenance;
 mod member_log;
 mod metrics;
+mod mute_import;
 mod network_warnings;
 mod page;
 mod page_cache;
@@ -36,7 +37,7 @@ use tokio::sync::watch;
 use zroute_client::Status;
 use zroute_table::Reader;
 
-pub(crate) use self::data_directory::{DataDirectory, MUTED_FILE};
+pub(crate) use self::data_directory::DataDirectory;
 pub(crate) use self::driver::Driver;
 pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
@@ -66,7 +67,7 @@ pub(crate) struct Agent {
     constant_status: Status,
     /// The origin of the state machine's time, on a clock for which a suspension of the host is a pause.
     start_time: Duration,
-    is_ready: AtomicBool,
+    is_published: AtomicBool,
     /// The table is the previous process's, so it answers lookups before the agent is ready.
     pub(crate) has_resumed_table: bool,
     /// Conditions outside the protocol that need an operator's attention, by topic.
@@ -75,8 +76,8 @@ pub(crate) struct Agent {
 
 impl Agent {
     /// Returns whether the table is published.
-    pub(crate) fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Acquire)
+    pub(crate) fn is_published(&self) -> bool {
+        self.is_published.load(Ordering::Acquire)
     }
 
     /// Sets or clears the warning on `topic`, and logs it unless the same one is already set.

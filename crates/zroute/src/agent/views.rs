@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use zroute_client::{ExplainedInstance, Member, MemberStatus, Region, RegionLink, Status, SurveyNode, Verdict};
-use zroute_proto::wire::MuteState;
+use zroute_proto::wire::Phase;
 use zroute_proto::{MemberView, NodeId, OVERDUE_LAG, RemoveError, SurveyReport, UnroutableReason};
+use zroute_table::Standing;
 
 use super::member_log::format_names;
 use super::{Agent, Driver, OwnerView, RowFilter, Sample};
@@ -39,7 +40,6 @@ pub(super) fn get_verdict(member: &MemberView<'_>) -> Verdict {
             | UnroutableReason::Masked
             | UnroutableReason::CatchingUp
             | UnroutableReason::MissingStop
-            | UnroutableReason::OwnerRecovering
             | UnroutableReason::OwnerStarting,
         ) => Verdict::Masked,
     }
@@ -91,9 +91,8 @@ pub(super) fn create_owner_view(member: &MemberView<'_>) -> OwnerView {
         status: get_member_status(member),
         is_readable: member.is_readable,
         verdict: get_verdict(member),
-        min_routable_version: member.min_routable_version,
         // The set changes while its owner is masked, and each change would copy it if a view shared it.
-        withdrawn_versions: member.withdrawn_versions.filter(|_| member.unroutable_reason.is_none()).cloned(),
+        withdrawn_dots: member.withdrawn_dots.filter(|_| member.unroutable_reason.is_none()).cloned(),
     }
 }
 
@@ -124,7 +123,8 @@ impl Agent {
 
 impl Driver {
     fn get_status(&self) -> Status {
-        let (status, is_ready) = (self.node.get_status(), self.agent.is_ready());
+        let status = self.node.get_status();
+        let is_ready = self.agent.is_published() && status.phase == Phase::Ready;
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
         let mut warnings = self.list_network_warnings(&status);
         warnings.extend(describe_blocked_start(&status));
@@ -199,7 +199,7 @@ impl Driver {
             status: get_member_status(&member),
             routable: member.is_routable && verdict == Verdict::Routable,
             verdict,
-            row_count: self.node.table().get_row_count(member.index) as u64,
+            row_count: self.node.count_listed_rows(&member) as u64,
             version: get_highest_version(&member),
             link_count: if member.is_alive { member.links.len() as u64 } else { 0 },
             change_count: member.change_count,
@@ -243,8 +243,8 @@ impl Driver {
     pub(crate) fn list_omitted_owners(&self, filter: &RowFilter) -> Vec<String> {
         let table = self.node.table();
         let has_rows = |member: &MemberView<'_>| match &filter.id {
-            Some(id) => table.get_row(member.index, id).is_some(),
-            None => table.get_row_count(member.index) > 0,
+            Some(id) => table.get_row(member.index, id).is_some_and(|row| row.standing != Standing::Removed),
+            None => self.node.count_listed_rows(member) > 0,
         };
         let members = self.node.iter_members().filter(|member| !member.is_readable && filter.matches_location(member));
         let mut names =
@@ -299,7 +299,7 @@ impl Driver {
         let mut totals_by_region = HashMap::<&str, Totals<'_>>::new();
         for member in self.node.iter_members() {
             let totals = totals_by_region.entry(member.region).or_default();
-            totals.row_count += self.node.table().get_row_count(member.index) as u64;
+            totals.row_count += self.node.count_listed_rows(&member) as u64;
             totals.alive_count += u64::from(member.is_alive);
             totals.dead_count += u64::from(!member.is_alive);
             for link in member.links.iter().filter(|link| member.is_alive && link.is_working) {
@@ -341,18 +341,6 @@ impl Driver {
         self.node.get_member(NodeId::from_name(node)).is_some()
     }
 
-    pub(crate) fn get_mutes(&self) -> MuteState {
-        self.node.get_mutes().clone()
-    }
-
-    pub(crate) fn apply_mute_change(&mut self, node: String, is_muted: bool, saved: &MuteState) {
-        self.node.apply_mute_change(node, is_muted, saved);
-    }
-
-    pub(crate) fn set_mutes(&mut self, mutes: MuteState) {
-        self.node.set_mutes(mutes);
-    }
-
     pub(crate) fn remove_member(&mut self, node: &str) -> Result<(), RemoveError> {
         self.node.remove_member(self.get_time(), node).inspect(|()| tracing::info!(node, "removed a member"))
     }
@@ -376,6 +364,12 @@ impl Driver {
         }
     }
 
+    fn count_own_conflicts(&self) -> u64 {
+        let own = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
+        let rows = own.iter().flat_map(|own| self.node.get_own_table().iter_rows(own.index));
+        rows.filter(|row| row.standing == Standing::Conflict).count() as u64
+    }
+
     pub(crate) fn collect_samples(&self) -> Vec<Sample> {
         let (status, transport) = (self.node.get_status(), self.transport.get_statistics());
         let log_wait = self.get_pending_log_duration();
@@ -385,6 +379,12 @@ impl Driver {
                 "table_bytes",
                 "Memory of the route table and its indexes.",
                 self.node.table().get_used_bytes() as u64,
+            ),
+            Sample::new("writers", "Writers that this node's name has had.", status.writer_count as u64),
+            Sample::new(
+                "conflicting_rows",
+                "Rows of this node on which its histories disagree.",
+                self.count_own_conflicts(),
             ),
             Sample::new("links", "Working links to neighbors.", status.link_count as u64),
             Sample::new("hub", "Whether this node holds links to other regions.", status.is_hub.into()),
@@ -411,5 +411,5 @@ impl Driver {
 }
 
 fn get_highest_version(member: &MemberView<'_>) -> u64 {
-    member.versions.get_end().saturating_sub(1)
+    member.versions.get_version_end().saturating_sub(1)
 }

@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use zroute_table::State;
-
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::HostIndex;
 use crate::view::{ObservedRow, OwnerView};
@@ -31,12 +29,13 @@ impl Checker for AnswerChecker {
             return Ok(());
         }
         let is_running = |(key, row): (usize, ObservedRow)| {
-            let revision = &history.keys[key].revisions[row.revision];
-            revision.state == Some(State::Running)
-                && (revision.first_boot == history.boot
-                    || revision.boot_acknowledgment.is_some_and(|(boot, _)| boot == history.boot))
+            history.keys[key].revisions[row.revision].is_running()
+                && !row.is_in_conflict
+                && evidence
+                    .find_host(owner)
+                    .is_some_and(|host| evidence.is_of_current_boot(host, key, row.revision, evidence.now))
         };
-        if evidence.is_muted(observer, owner) {
+        if evidence.may_be_muted(observer, owner) {
             return Ok(());
         }
         if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {
@@ -50,7 +49,10 @@ impl Checker for AnswerChecker {
         let has_died = previous.is_alive && view.is_known && !view.is_alive;
         // A peer's echo of a packet from before the cut arrives one round trip later.
         let added_round_trip = 2 * evidence.health.find_longest_delay(last_contact.min(evidence.now));
-        if has_died && last_contact < evidence.now - ISOLATION_TIME - added_round_trip {
+        if has_died
+            && evidence.health.hosts[observer].measure_own_time(last_contact, evidence.now)
+                > ISOLATION_TIME + added_round_trip
+        {
             return Err(format!("n{observer} hears no peer, and has a complete table without n{owner}"));
         }
         Ok(())

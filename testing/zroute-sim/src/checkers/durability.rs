@@ -5,40 +5,82 @@
 //! owner's first fresh table must already have it. Once shown, it must survive a restart, unless the disk accepted no
 //! write from then until the process ended.
 
-use super::{CheckResult, Checker, Evidence, Promise};
-use crate::history::{Key, WriteOutcome};
+use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
+use crate::health::ProcessState;
+use crate::history::{Key, WriteOutcome, WriteRecord};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex, Time};
 
-/// The revisions of one key that its owner has shown, in ascending order, each with the time at which it first did.
+/// The revisions of one key that a host of its owner has shown, in ascending order, each with the time at which it first did.
 type ShownRevisions = Vec<(usize, Time)>;
 
 #[derive(Default)]
 pub(super) struct DurabilityChecker {
-    /// The revisions that an owner has shown, which includes recovered ones, by owner and number of disk losses.
-    shown_revisions: FixedMap<(HostIndex, usize), Vec<ShownRevisions>>,
+    /// The own revisions that a host has shown, which includes recovered ones, by host, owner and start of its history.
+    shown_revisions: FixedMap<(HostIndex, HostIndex, Time), Vec<ShownRevisions>>,
 }
 
-fn check_key(evidence: &Evidence, owner: HostIndex, key: Key, expected: usize) -> CheckResult {
-    if evidence.is_revision_visible(owner, owner, key, expected) {
+fn check_key(evidence: &Evidence, host: HostIndex, key: Key, expected: usize) -> CheckResult {
+    let owner = evidence.get_owner(host);
+    // The repair of a collision can choose the content of either history. The checker of conflicts covers that.
+    if evidence.is_revision_visible(host, owner, key, expected)
+        || evidence.owners[owner].may_have_collided(key, expected)
+    {
         return Ok(());
     }
-    let observed = evidence.get_view(owner, owner).get_revision(key);
-    Err(format!("n{owner} saved revision {expected} of k{key}, but shows {observed:?}"))
+    let observed = evidence.get_view(host, owner).get_revision(key);
+    Err(format!("n{host} saved revision {expected} of k{key}, but shows {observed:?}"))
 }
 
-/// Checks that the first table of `owner` has every row and delete of its own that a settled node holds.
-fn check_recovery(evidence: &Evidence, owner: HostIndex) -> CheckResult {
-    for holder in evidence.iter_settled_peers(owner).filter(|_| evidence.is_fresh(owner)) {
+/// Checks that the first table of `host` has every row and delete of its name that a settled node holds.
+fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
+    let owner = evidence.get_owner(host);
+    let is_recovered = |key: Key, revision: usize| {
+        // A namesake that still runs can write after any recovery.
+        let is_of_namesake = |write: &WriteRecord| {
+            write.origin.host != host && evidence.health.hosts[write.origin.host].state != ProcessState::Stopped
+        };
+        evidence.is_revision_visible(host, owner, key, revision)
+            || evidence.owners[owner].may_be_hidden(key, revision)
+            || evidence.owners[owner].iter_writes(key, revision).all(is_of_namesake)
+    };
+    for holder in evidence.iter_settled_peers(host).filter(|_| evidence.is_fresh(host)) {
         for (key, row) in evidence.get_view(holder, owner).list_recoverable_rows() {
-            if !evidence.is_revision_visible(owner, owner, key, row.revision) {
-                return Err(format!("n{owner} is fresh without {row:?} of its k{key}, which n{holder} holds"));
+            if !is_recovered(key, row.revision) {
+                return Err(format!("n{host} is fresh without {row:?} of its k{key}, which n{holder} holds"));
             }
         }
         for (&key, &delete) in &evidence.get_view(holder, owner).deletes {
-            if !evidence.is_revision_visible(owner, owner, key, delete) {
-                return Err(format!("n{owner} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
+            if !is_recovered(key, delete) {
+                return Err(format!("n{host} is fresh without delete {delete} of its k{key}, which n{holder} holds"));
             }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the fleet has the writes of `host`, if that has exited for a duplicate name and no holder has failed since.
+fn check_departure(evidence: &Evidence, host: HostIndex) -> CheckResult {
+    let (owner, health) = (evidence.get_owner(host), &evidence.health);
+    let (history, knowledge) = (&evidence.owners[owner], &evidence.knowledge.hosts[host]);
+    let Some(time) = health.hosts[host].departure_time.filter(|&time| health.hosts[host].stop_time == time) else {
+        return Ok(());
+    };
+    let peers = (0..evidence.views.len()).filter(|&peer| peer != host);
+    if health.hosts[host].state != ProcessState::Stopped
+        || peers.clone().any(|peer| health.hosts[peer].outage_end > time || !evidence.is_fresh(peer))
+        || !history.collision_periods.is_empty()
+        || history.removal_time.is_some()
+        || history.last_purge_time > Time::ZERO
+    {
+        return Ok(());
+    }
+    for (key, key_history) in history.keys.iter().enumerate() {
+        let is_held = |revision| peers.clone().any(|peer| evidence.is_revision_visible(peer, owner, key, revision));
+        if let Some(revision) =
+            key_history.find_last_revision(&knowledge.disk.saved_writes).filter(|&revision| !is_held(revision))
+        {
+            return Err(format!("host {host} has exited, and no node has its revision {revision} of n{owner}/k{key}"));
         }
     }
     Ok(())
@@ -52,23 +94,29 @@ impl Checker for DurabilityChecker {
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
         // Before it is ready, an owner shows what its previous process has left in the table.
-        if observer != owner || !view.is_readable || !evidence.views[owner].is_ready {
+        if evidence.get_owner(observer) != owner
+            || !view.is_readable
+            || !evidence.views[observer].is_ready
+            || history.has_open_collision()
+        {
             return Ok(());
         }
-        if evidence.views[owner].first_scan_time == evidence.now {
-            check_recovery(evidence, owner)?;
+        if evidence.views[observer].first_scan_time == evidence.now {
+            check_recovery(evidence, observer)?;
         }
-        let shown_revisions = self.shown_revisions.entry((owner, history.lost_periods.len())).or_default();
+        let knowledge = &evidence.knowledge.hosts[observer];
+        let shown_revisions = self.shown_revisions.entry((observer, owner, knowledge.history_start)).or_default();
         shown_revisions.resize(history.keys.len(), Vec::new());
         for (key, shown) in shown_revisions.iter_mut().enumerate() {
             let is_unsaved = |(revision, time): &mut (usize, Time)| {
-                *revision < history.keys[key].lost_revision_count
+                history.may_be_lost(key, *revision)
                     && history.unwritable_periods.iter().any(|period| period.contains(time))
             };
             while shown.pop_if(is_unsaved).is_some() {}
             let last_shown = shown.last().map(|(revision, _)| *revision);
-            if let Some(expected) = history.keys[key].find_durable_revision().max(last_shown) {
-                check_key(evidence, owner, key, expected)?;
+            let last_saved = history.keys[key].find_last_revision(&knowledge.disk.saved_writes);
+            for expected in last_saved.into_iter().chain(last_shown) {
+                check_key(evidence, observer, key, expected)?;
             }
             let revision = view.get_revision(key).filter(|&revision| Some(revision) > last_shown);
             shown.extend(revision.map(|revision| (revision, evidence.now)));
@@ -79,11 +127,11 @@ impl Checker for DurabilityChecker {
     fn check_acknowledgment(&mut self, evidence: &Evidence, owner: HostIndex, write: usize) -> CheckResult {
         let history = &evidence.owners[owner];
         let WriteOutcome::Acknowledged(version) = history.writes[write].outcome else { return Ok(()) };
-        let highest = history.writes[write].min_version;
+        let (host, highest) = (history.writes[write].origin.host, history.writes[write].origin.min_version);
         if version < highest {
             return Err(format!("n{owner} acknowledged version {version} after version {highest}"));
         }
-        let view = evidence.get_view(owner, owner);
+        let view = evidence.get_view(host, owner);
         // `check_view` also requires the write in the table, once that has had space for it.
         if let Some(revisions) = &view.overflow_revisions
             && !view.is_readable
@@ -99,6 +147,14 @@ impl Checker for DurabilityChecker {
             }
             return Ok(());
         }
-        history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, owner, key, revision))
+        history.writes[write].changes.iter().try_for_each(|&(key, revision)| check_key(evidence, host, key, revision))
+    }
+
+    fn check_convergence(&mut self, evidence: &Evidence) -> CheckResult {
+        (0..evidence.views.len()).try_for_each(|host| check_departure(evidence, host))
+    }
+
+    fn forget_views(&mut self, is_forgotten: PairFilter<'_>) {
+        self.shown_revisions.retain(|&(host, owner, _), _| !is_forgotten(host, owner));
     }
 }

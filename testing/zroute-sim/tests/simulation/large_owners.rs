@@ -1,7 +1,7 @@
 //! Events that change all rows of several large owners. Time must pass between two owners, for other work.
 
 use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology, Violation};
-use zroute_table::State;
+use zroute_table::{Standing, State};
 
 use crate::support::{Scenario, TestResult, seconds};
 
@@ -33,8 +33,6 @@ fn assert_pauses(simulation: &mut Simulation, is_done: impl Fn(&Simulation, Host
 fn purges_of_large_owners_have_pauses_between_them() -> TestResult {
     let mut simulation = create_fleet_with_large_owners()?;
     simulation.apply_to_hosts(&OWNERS, Action::Kill)?;
-    simulation.run_for(seconds(15.0))?;
-    simulation.apply_to_hosts(&OWNERS, |owner| Action::RemoveMember(0, owner))?;
     assert_pauses(&mut simulation, |simulation, owner| simulation.find_member(1, owner).is_none())
 }
 
@@ -45,6 +43,6 @@ fn reboots_of_large_owners_are_applied_with_pauses_between_them() -> TestResult 
     simulation.run_for(seconds(15.0))?;
     simulation.apply_to_hosts(&OWNERS, |owner| Action::Start(owner, DiskState::Current))?;
     assert_pauses(&mut simulation, |simulation, owner| {
-        simulation.find_member(0, owner).unwrap().min_routable_version > 0
+        simulation.find_row(0, owner, 0).unwrap().standing == Standing::OtherBoot
     })
 }

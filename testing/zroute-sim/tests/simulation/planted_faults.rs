@@ -9,12 +9,12 @@ use zroute_table::{OwnerVisibility, Row, State, Writer};
 
 use crate::support::{Scenario, THREE_REGIONS, TestResult, run_configured_scenario, seconds};
 
-const OWNER: HostIndex = 1;
-const OBSERVER: HostIndex = 8;
+pub(crate) const OWNER: HostIndex = 1;
+pub(crate) const OBSERVER: HostIndex = 8;
 
 /// Asserts that `plant_fault` leads to a violation of `promise` whose detail contains `detail`.
 #[track_caller]
-fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Simulation) -> TestResult) {
+pub(crate) fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Simulation) -> TestResult) {
     let scenario = |simulation: &mut Simulation| {
         plant_fault(simulation)?;
         simulation.run_for(seconds(130.0))
@@ -24,17 +24,17 @@ fn assert_violation(promise: Promise, detail: &str, plant_fault: impl Fn(&mut Si
 }
 
 /// A row of [`OWNER`] that outlives its table.
-struct SavedRow {
+pub(crate) struct SavedRow {
     id: String,
     app: String,
-    row: Row<'static>,
+    pub(crate) row: Row<'static>,
     metadata: Vec<u8>,
 }
 
-fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
+pub(crate) fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
     let row = simulation.find_row(OWNER, OWNER, key).unwrap();
     let (id, app, metadata) = (row.id.to_owned(), row.app.to_owned(), row.metadata.to_vec());
-    let Row { address, state, weight, version, write_time_ms, checksum, .. } = row;
+    let Row { address, state, weight, version, writer_id, standing, checksum, .. } = row;
     SavedRow {
         id,
         app,
@@ -47,7 +47,8 @@ fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
             state,
             weight,
             version,
-            write_time_ms,
+            writer_id,
+            standing,
             checksum,
             health: &[],
         },
@@ -55,7 +56,7 @@ fn save_row(simulation: &Simulation, key: Key) -> SavedRow {
 }
 
 /// Changes the rows of [`OWNER`] in the table of [`OBSERVER`], behind the protocol's back.
-fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zroute_table::OwnerIndex)) {
+pub(crate) fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zroute_table::OwnerIndex)) {
     let index = simulation.find_member(OBSERVER, OWNER).unwrap().index;
     let table = simulation.get_node_mut(OBSERVER).unwrap().table_mut();
     table.reserve(1, 4096).unwrap();
@@ -63,7 +64,7 @@ fn change_table(simulation: &mut Simulation, change: impl FnOnce(&mut Writer, zr
     table.commit();
 }
 
-fn plant_row(simulation: &mut Simulation, saved: &SavedRow) -> TestResult {
+pub(crate) fn plant_row(simulation: &mut Simulation, saved: &SavedRow) -> TestResult {
     let row = Row { id: &saved.id, app: &saved.app, metadata: &saved.metadata, ..saved.row };
     change_table(simulation, |table, owner| table.upsert_row(owner, &row));
     Ok(())
@@ -217,10 +218,11 @@ fn convergence_checker_detects_tables_that_differ_while_another_owners_disk_fail
 #[test]
 fn healthy_route_checker_detects_a_missing_route_seconds_after_an_unmute() {
     assert_violation(Promise::HealthyRoutes, "n8 does not route to", |simulation| {
-        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, true))?;
-        simulation.apply_action(Action::SetMuted(OBSERVER, OWNER, false))?;
-        simulation.get_node_mut(OBSERVER).unwrap().set_muted("n1", true);
-        simulation.run_for(seconds(3.0))?;
+        simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, true))?;
+        simulation.commit_write(OBSERVER, ClientWrite::Mute(OWNER, false))?;
+        simulation.run_for(seconds(2.5))?;
+        change_table(simulation, |table, owner| table.set_owner_visibility(owner, OwnerVisibility::Hidden));
+        simulation.run_for(seconds(0.5))?;
         panic!("no violation 3 s after the unmute");
     });
 }
@@ -248,7 +250,7 @@ fn availability_checker_detects_a_stale_table() {
 #[test]
 fn availability_checker_detects_a_renewal_by_a_fenced_process() {
     const CLONE: HostIndex = 4;
-    let run_handover = |has_planted_renewal: bool| {
+    let run_departure = |has_planted_renewal: bool| {
         let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 5)])));
         simulation.form_fleet(&[0, 1, 2, 3])?;
         simulation.apply_action(Action::Pause(OWNER))?;
@@ -257,19 +259,19 @@ fn availability_checker_detects_a_renewal_by_a_fenced_process() {
         simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
         simulation.start_instance(CLONE, 2)?;
-        // The survivor cannot store that row, so the fenced process runs until its handover times out.
-        simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Full))?;
         simulation.run_for(seconds(10.0))?;
         simulation.apply_action(Action::Resume(OWNER))?;
         simulation.wait_until(seconds(20.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
+        // No peer confirms its rows, so the fenced process runs until its timeout.
+        simulation.isolate_hosts(0, &[CLONE])?;
         simulation.run_for(seconds(0.5))?;
         if has_planted_renewal {
             simulation.plant_table_renewal(CLONE);
         }
         simulation.run_for(seconds(2.0))
     };
-    run_handover(false).unwrap();
-    let violation = run_handover(true).expect_err("no checker has failed");
+    run_departure(false).unwrap();
+    let violation = run_departure(true).expect_err("no checker has failed");
     assert_eq!(violation.promise, Promise::Availability, "{violation}");
     assert_eq!(violation.detail, "n4 has renewed its table after it lost its name");
 }

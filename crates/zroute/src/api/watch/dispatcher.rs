@@ -142,13 +142,34 @@ impl Dispatcher {
                 }
             }
             // An unreadable owner's rows are sent as a page when it becomes readable.
-            if let Some(&CapturedRow { ref app, address, state, weight, ref metadata, ref health, version }) =
-                row.as_ref()
+            if let Some(&CapturedRow {
+                ref app,
+                address,
+                state,
+                weight,
+                ref metadata,
+                ref health,
+                version,
+                standing,
+                dot,
+            }) = row.as_ref()
                 && owner.is_readable
             {
                 self.append_upsert(
                     owner,
-                    &Row { id, app, address, state, weight, metadata, health, version, write_time_ms: 0, checksum: 0 },
+                    &Row {
+                        id,
+                        app,
+                        address,
+                        state,
+                        weight,
+                        metadata,
+                        health,
+                        version,
+                        writer_id: dot.writer.0,
+                        standing,
+                        checksum: 0,
+                    },
                 );
             }
         }
