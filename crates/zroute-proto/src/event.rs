@@ -44,6 +44,8 @@ pub enum Write {
 pub struct DiskError {
     /// The disk or its quota is full.
     pub is_full: bool,
+    /// The content was not written to its end, so neither the log nor any copy of it holds its transactions.
+    pub is_incomplete: bool,
     /// The operation and its cause.
     pub message: String,
 }
@@ -51,7 +53,7 @@ pub struct DiskError {
 /// Why a write failed. It changed nothing, except that after `Disk` it may take effect at the next restart.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {
-    /// The node has not finished its start.
+    /// The node has not finished its start, or is about to exit.
     #[error("the node is not ready")]
     NotReady,
     /// The upserts and deletes of a replacement exceed the size of a transaction.
@@ -146,6 +148,11 @@ pub enum Event {
     Ready,
     /// Another live node has this node's name. This one is no longer needed as a replica; exit with this message.
     Fenced(String),
+    /// The leave of [`crate::Node::start_leave`] has ended; exit.
+    Left {
+        /// Enough peers have the deletes and the removal. Otherwise they may still count the node as a member.
+        is_confirmed: bool,
+    },
     /// Record this in the quarantine.
     Rejected(Rejection),
     /// The table now reflects these versions. Emitted only with [`crate::Config::trace_transactions`].

@@ -83,6 +83,7 @@ impl Node {
             writer,
             lifecycle,
             propagation: Default::default(),
+            leave_write: None,
             rejection_limiters: BTreeMap::new(),
             env,
         };

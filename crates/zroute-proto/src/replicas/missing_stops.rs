@@ -23,6 +23,7 @@ impl ReplicaStore {
         if std::mem::replace(&mut self.members[index].lacks_stop, is_missing) != is_missing {
             env.counters.overdue_stops += u64::from(is_missing);
             self.update_visibility(env, index);
+            self.mask_frozen_routes(env, index);
         }
     }
 

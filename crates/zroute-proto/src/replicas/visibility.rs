@@ -202,6 +202,11 @@ impl ReplicaStore {
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
         if self.is_frozen && !is_own_and_current && member.is_readable() && !member.must_hide_rows() {
+            // The table's last renewal can still be valid, and an owner that has returned since then has hidden routes.
+            let is_hidden = member.visibility.routes == OwnerVisibility::Hidden && index != env.own_index;
+            if is_hidden && member.is_alive() && !member.replica.get_seen().is_empty() {
+                self.store.table.set_rows_missing(true);
+            }
             return;
         }
         self.publish_visibility(env, index, member.derive_visibility());

@@ -31,6 +31,8 @@ pub(super) struct Driver {
     progress_time: Option<Time>,
     /// The writes that owners have refused because of their rate. With `None`, a refusal is an error.
     pub(super) refused_write_count: Option<u64>,
+    /// The share of the rows of [`Self::write_row`] that are stopped.
+    pub(super) stop_share: f64,
     write_count: usize,
     /// The unfinished writes that the recorder counts as stops.
     stop_writes: BTreeSet<u64>,
@@ -47,6 +49,7 @@ impl Driver {
             waits: WaitRecorder::default(),
             progress_time,
             refused_write_count: None,
+            stop_share: 0.0,
             write_count: 0,
             stop_writes: BTreeSet::new(),
             record_pool: Arc::default(),
@@ -137,7 +140,9 @@ impl Driver {
 
     pub(super) fn write_row(&mut self, owner: HostIndex, key: usize) -> anyhow::Result<()> {
         let mut builder = ChangeSetBuilder::default();
-        push_row(&mut builder, key, self.write_count + 1, State::Running, (owner + key) % APP_NAMES.len(), 0, None)?;
+        let is_stop = self.stop_share > 0.0 && self.random.random::<f64>() < self.stop_share;
+        let state = if is_stop { State::Stopped } else { State::Running };
+        push_row(&mut builder, key, self.write_count + 1, state, (owner + key) % APP_NAMES.len(), 0, None)?;
         self.submit_write(owner, Write::Changes(builder.finish()?));
         Ok(())
     }

@@ -95,6 +95,9 @@ pub struct ScaleOptions {
     /// Prints the fleet's state to standard error twice per virtual second, and the traffic of the cold start by kind.
     #[arg(long)]
     pub progress: bool,
+    /// Share of the changes under load that stop their row.
+    #[arg(long, default_value_t = 0.0)]
+    pub stop_share: f64,
     /// Flooding parameters as KEY=VALUE,..., as for the agent.
     #[arg(long)]
     pub tuning: Option<Tuning>,
@@ -109,10 +112,12 @@ pub struct TrafficRate {
     pub busiest: (f64, f64),
     /// Bytes between regions, for the whole fleet.
     pub cross_region_bytes: f64,
+    /// Payload bytes of the heartbeats that the mean node receives.
+    pub heartbeat_bytes: f64,
 }
 
 impl TrafficRate {
-    fn compute(before: &[Traffic], after: &[Traffic], duration: Duration) -> Self {
+    fn compute(before: &[Traffic], after: &[Traffic], heartbeat_byte_count: u64, duration: Duration) -> Self {
         let get_rates = |select: fn(&Traffic) -> u64| -> Vec<f64> {
             before
                 .iter()
@@ -127,6 +132,7 @@ impl TrafficRate {
             mean: (get_mean(&packets), get_mean(&bytes)),
             busiest: (packets[busiest], bytes[busiest]),
             cross_region_bytes: get_rates(|traffic| traffic.cross_region_byte_count).iter().sum(),
+            heartbeat_bytes: heartbeat_byte_count as f64 / duration.as_secs_f64() / before.len() as f64,
         }
     }
 }
@@ -240,8 +246,10 @@ fn measure_traffic(
     run: impl FnOnce(&mut Driver) -> anyhow::Result<()>,
 ) -> anyhow::Result<TrafficRate> {
     let (start, before) = (driver.fleet.now, driver.collect_traffic());
+    driver.fleet.meter = Some(TrafficMeter::default());
     run(driver)?;
-    Ok(TrafficRate::compute(&before, &driver.collect_traffic(), driver.fleet.now - start))
+    let heartbeat_byte_count = driver.fleet.meter.take().unwrap_or_default().count_heartbeat_bytes();
+    Ok(TrafficRate::compute(&before, &driver.collect_traffic(), heartbeat_byte_count, driver.fleet.now - start))
 }
 
 /// Kills a tenth of the running `hosts`, and returns the time until the others route to none of those.
@@ -287,10 +295,11 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     driver.run_for(SETTLING_TIME)?;
     let idle_traffic = measure_traffic(&mut driver, |driver| driver.run_for(IDLE_PERIOD))?;
-    report(format!("idle: {idle_traffic}"));
+    report(format!("idle: {idle_traffic}; {:.2} kB/s of heartbeats received", idle_traffic.heartbeat_bytes / 1e3));
 
     let initial_deaths: Vec<u64> = (0..host_count).map(|host| driver.count_deaths(host)).collect();
     (driver.recorder, driver.fleet.time_step) = (Some(PropagationRecorder::default()), Some(FINE_TIME_STEP));
+    driver.stop_share = options.stop_share;
     let load_period = Duration::from_secs(options.seconds);
     let loaded_traffic = measure_traffic(&mut driver, |driver| driver.run_load(&owners, options.rate, load_period))?;
     driver.run_for(Duration::from_millis(500))?;
@@ -301,7 +310,10 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let Propagation { change_count, p50, p99, floor, maximum, worst_region: (region, region_p99), .. } = propagation;
     report(format!("{change_count} changes: p50 {p50:.1?}, p99 {p99:.1?}, floor {floor:.1?}, maximum {maximum:.1?}"));
     report(format!("p99 / floor: {:.2}; worst region: {region}, {region_p99:.1?}", p99.div_duration_f64(floor)));
-    report(format!("loaded: {loaded_traffic}"));
+    report(format!(
+        "loaded: {loaded_traffic}; {:.2} kB/s of heartbeats received",
+        loaded_traffic.heartbeat_bytes / 1e3
+    ));
     let bytes_per_change = loaded_traffic.cross_region_bytes * load_period.as_secs_f64() / change_count as f64;
     report(format!("cross-region traffic: {:.1} kB per change", bytes_per_change / 1e3));
     ensure!(p99 <= PROPAGATION_LIMITS.0 && maximum <= PROPAGATION_LIMITS.1, "P3 is broken");
