@@ -18,7 +18,9 @@ its latest clock offset. After a suspension of 20 s, a server that had died mean
 An echo bounds the offset from its time on, because a neighbor's clock that stops only makes later times look older. Extrapolating backward was the whole defect.
 So a link remembers each rise of its offset, subtracts the later rises from a time, and takes no time from before its first echo.
 
-A new link thus supplies a member only after that member's lag. That would delay every start, so for 9 s a start uses the earlier times as a presumption, which
+A new connection to the same process keeps that history. Without it, `consecutive_pauses_of_a_server_and_its_only_relay_change_no_route` declared a death 10 ms before a usable heartbeat.
+
+A link to a new process thus supplies a member only after that member's lag. That would delay every start, so for 9 s a start uses the earlier times as a presumption, which
 it neither passes on nor routes by. With 2 s instead, `start_waits_only_once_for_an_owner_that_answers_no_query_in_time` failed, since its heartbeats take 7 s.
 
 ## The suspended host itself
@@ -28,7 +30,7 @@ owner until it answers. The path of an ordinary long pause does not fit: it free
 
 | Attempt | Result |
 | --- | --- |
-| Two witnesses, so that one clock that jumps masks nothing on its neighbors | A host that first reached only one peer routed for 1.2 s more. One now suffices while the host hears no other |
+| Two witnesses, so that one clock that jumps masks nothing on its neighbors | A host that first reached only one peer routed for 1.2 s more. One now suffices once the host's earlier links are silent |
 | Witnesses last for 40 s, and idle links echo every 30 s | Seeds 5000075 and 5000344 masked all owners at a heal, long after the suspension. A witness now lasts 12 s from the last time that its clock matched, and idle links echo every 3 s |
 
 Without a witness, the heartbeats expire within 9 s, and [stop summaries](stop-summaries.md) reveal the missed stops.

@@ -198,7 +198,8 @@ impl FailureDetector {
     ) -> bool {
         let Some(peer) = links.get(connection).and_then(|link| link.peer) else { return false };
         let is_heard = |link: &Link| link.last_hello.is_some_and(|(_, at)| env.now < at + PROBE_TIMEOUT);
-        let hears_other_peer = || links.iter().any(|(other, link)| other != connection && is_heard(link));
+        let hears_other_peer =
+            |since| links.iter().any(|(other, link)| other != connection && link.opened_at <= since && is_heard(link));
         let Some(suspension) = self.suspensions.observe_packet(env.now, peer.incarnation, packet, hears_other_peer)
         else {
             return false;
@@ -224,6 +225,9 @@ impl FailureDetector {
             None if links.get_standby().contains(connection) => links.get_standby().is_provider(connection),
             None => return,
         };
+        if let Some(peer) = links.get(connection).and_then(|link| link.peer) {
+            self.heartbeats.identify_link(env.now, connection, peer.incarnation);
+        }
         if self.heartbeats.handle_packet(env.now, connection, is_from_parent, packet) {
             env.timers.schedule_throttled(Timer::Liveness, MIN_LIVENESS_INTERVAL);
         }

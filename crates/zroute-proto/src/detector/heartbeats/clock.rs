@@ -4,7 +4,7 @@
 //! and the bound holds for later times too. A packet that waits in a queue or a socket buffer thus gains no age credit.
 //!
 //! The bound does not hold for earlier times, since the neighbor's clock may have stopped in between, as in a suspended
-//! virtual machine. So each time is converted by the offset that was known then, and none that precedes the first echo.
+//! virtual machine. So each time is converted by the offset that was known then, and none that precedes the process's first echo.
 
 use std::collections::VecDeque;
 
@@ -93,7 +93,7 @@ pub(super) struct PacketClock<'a> {
 pub(super) enum HeartbeatTime {
     /// A lower bound, whatever the neighbor's clock has done.
     Proven(Millis),
-    /// It precedes the link's first echo, so it holds only if the neighbor's clock has not stopped since.
+    /// It precedes the first echo, so it holds only if the neighbor's clock has not stopped since.
     Claimed(Millis),
 }
 
@@ -117,6 +117,11 @@ impl PacketClock<'_> {
 }
 
 impl LinkClock {
+    /// Returns a clock for another connection to the same process, if this one has had an echo. It converts the same times.
+    pub(super) fn derive_successor(&self) -> Option<Self> {
+        self.known_since.map(|_| Self { last_packet: None, best_pair: None, rises: self.rises.clone(), ..*self })
+    }
+
     pub(super) fn needs_echo(&self) -> bool {
         self.best_pair.is_none()
     }
@@ -147,7 +152,8 @@ impl LinkClock {
         let Some(pair) = ClockPair::from_echo(now, packet) else { return };
         if self.best_pair.is_none_or(|best_pair| pair.own_time > best_pair.convert_time(sent_at)) {
             self.best_pair = Some(pair);
-            self.known_since.get_or_insert(sent_at);
+            // The clock of a reverted process goes back.
+            self.known_since = Some(self.known_since.map_or(sent_at, |time| time.min(sent_at)));
             if let Some(last_pair) = self.last_pair.replace(pair) {
                 self.record_rise(sent_at, pair.own_time - last_pair.convert_time(sent_at));
             }

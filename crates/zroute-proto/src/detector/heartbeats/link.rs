@@ -88,7 +88,9 @@ struct Request {
 
 #[derive(Debug)]
 pub(super) struct HeartbeatLink {
-    clock: LinkClock,
+    pub clock: LinkClock,
+    /// The neighbor's process, once a packet has arrived. A standby link has none.
+    pub incarnation: Option<u64>,
     pub delay: LinkDelay,
     /// The neighbor's requests, by region index.
     requests: BTreeMap<usize, Request>,
@@ -117,6 +119,7 @@ impl HeartbeatLink {
     pub(super) fn new(now: Millis) -> Self {
         Self {
             clock: LinkClock::default(),
+            incarnation: None,
             delay: LinkDelay::default(),
             requests: BTreeMap::new(),
             summary_requests: BTreeMap::new(),

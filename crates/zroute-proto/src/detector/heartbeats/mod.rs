@@ -271,6 +271,21 @@ impl Heartbeats {
         self.is_round = true;
     }
 
+    /// Records that `connection` leads to the process `incarnation`. Call it before [`Self::handle_packet`].
+    pub(crate) fn identify_link(&mut self, now: Time, connection: ConnectionId, incarnation: u64) {
+        if self.links.get(&connection).is_some_and(|link| link.incarnation == Some(incarnation)) {
+            return;
+        }
+        let predecessors = self.links.values().filter(|link| link.incarnation == Some(incarnation));
+        let predecessor = predecessors.filter_map(|link| Some((link.polled_at, link.clock.derive_successor()?)));
+        let clock = predecessor.max_by_key(|(polled_at, _)| *polled_at).map(|(_, clock)| clock);
+        let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(to_millis(now)));
+        link.incarnation = Some(incarnation);
+        if let Some(clock) = clock.filter(|_| !link.clock.has_echo()) {
+            link.clock = clock;
+        }
+    }
+
     /// Handles a packet. Call [`Self::send_packets`] next. Returns whether a dead member has a newer heartbeat.
     pub(crate) fn handle_packet(
         &mut self,

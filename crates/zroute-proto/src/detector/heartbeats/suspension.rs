@@ -52,13 +52,14 @@ pub(crate) struct SuspensionDetector {
 impl SuspensionDetector {
     /// Compares the clock of the process `incarnation`, which has sent `packet`, with this node's.
     ///
-    /// While the node `hears_other_peer`, a second witness must agree, so that one faulty clock has no effect.
+    /// While the node `hears_other_peer` on a link that is open since the given time, a second witness must agree, so that
+    /// one faulty clock has no effect.
     pub(crate) fn observe_packet(
         &mut self,
         now: Time,
         incarnation: u64,
         packet: &HeartbeatPacket<'_>,
-        hears_other_peer: impl FnOnce() -> bool,
+        hears_other_peer: impl FnOnce(Time) -> bool,
     ) -> Option<Suspension> {
         let (now, sent_at) = (to_millis(now), get_send_time(packet));
         let by_echo = ClockPair::from_echo(now, packet)
@@ -76,7 +77,7 @@ impl SuspensionDetector {
         self.witnesses.retain(|_, witness| is_recent(witness));
         let others = self.witnesses.iter().filter(|(other, _)| **other != incarnation);
         let other_time = others.map(|(_, witness)| witness.lost_time).max().unwrap_or(0);
-        let agreed_time = if hears_other_peer() { other_time.min(lost_time) } else { lost_time };
+        let agreed_time = if hears_other_peer(to_time(matched_at)) { other_time.min(lost_time) } else { lost_time };
         (agreed_time >= self.lost_time + MIN_LOST_TIME).then(|| self.raise_lost_time(now, agreed_time))
     }
 
@@ -105,7 +106,7 @@ mod tests {
             delay: Default::default(),
             sections: Vec::new(),
         };
-        detector.observe_packet(millis(now_ms), incarnation, &packet, || true).map(|suspension| suspension.is_long)
+        detector.observe_packet(millis(now_ms), incarnation, &packet, |_| true).map(|suspension| suspension.is_long)
     }
 
     fn create_detector() -> SuspensionDetector {
