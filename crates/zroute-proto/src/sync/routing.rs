@@ -114,7 +114,10 @@ impl Synchronizer {
             Payload::SnapshotAnswer(snapshot) => {
                 get_local_index(snapshot.owner).map_or_else(copy_work, |index| cx.replicas.estimate_scan_work(index))
             }
-            Payload::SnapshotPage(_) | Payload::SurveyQuery(..) | Payload::WriterAnswer(..) => copy_work(),
+            Payload::SnapshotPage(_)
+            | Payload::SurveyQuery(..)
+            | Payload::WriterAnswer(..)
+            | Payload::Extension(..) => copy_work(),
             _ => 0,
         }
     }

@@ -50,6 +50,8 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
     let record = LinkRecord {
         node: node.into(),
         region,
+        unknown_fields: Default::default(),
+        region_distance: Default::default(),
         address,
         incarnation: 1,
         boot_id: 0,

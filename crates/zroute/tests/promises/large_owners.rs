@@ -100,7 +100,7 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     Ok(())
 }
 
-/// The holder has rows that their owner has lost. While the owner is dead, it follows the later epoch without them.
+/// The holder has rows that their owner has lost. While the owner is dead, both replicas merge its two histories.
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_rows_of_a_dead_owner_are_merged_and_recovered_within_the_memory_bound() -> Result<()> {
     let fleet = start_fleet(&[("nrt", 3)]).await?;
@@ -251,8 +251,16 @@ async fn single_row_and_stop_overtake_a_large_merge_on_a_slow_link() -> Result<(
             fs::remove_file(&observer.table_path)?;
         }
         observer.start()?;
-        wait_until(STEP_TIMEOUT, async || check_verdict(observer, id, |verdict| verdict == Verdict::Routable).await)
-            .await?;
+        wait_until(STEP_TIMEOUT, async || {
+            if !is_cold {
+                return check_verdict(observer, id, |verdict| verdict == Verdict::Routable).await;
+            }
+            // A start without a table gives stale answers while pages arrive.
+            let routes = observer.client.get_routes(&create_row(id, State::Running).app, 8, true).await?.routes;
+            ensure!(routes.iter().any(|route| route.id == id), "{id} is no route");
+            Ok(())
+        })
+        .await?;
         wait_until(STEP_TIMEOUT, async || {
             (get_counter(observer, "merged_pages").await? > 0.0).then_some(()).context("no page has arrived")
         })

@@ -243,6 +243,8 @@ impl ReplicaStore {
             superseded_incarnation: None,
             node,
             region: region_name,
+            unknown_fields: Default::default(),
+            region_distance: Default::default(),
             address: state.address,
             incarnation: 0,
             boot_id: replica.history.get_live_boot_id(),
