@@ -36,8 +36,13 @@ impl OwnerState {
 
     /// Returns whether the rows of the live boot may be those of an ended one, and only the owner's answer can tell.
     pub(super) fn has_unverified_boot(&self) -> bool {
+        let (lineage, boot_id) = (self.replica.history.get_lineage(), self.replica.history.get_live_boot_id());
+        // A reboot with an empty disk and a clock that is behind creates a writer that is not the last one.
+        let is_of_other_boot = |id| lineage.find_record(id).is_some_and(|record| record.boot_id != boot_id);
         matches!(self.confirmation, Confirmation::Needed | Confirmation::Asking)
-            && (self.pending_boot.is_some() || self.is_record_outdated(self.replica.history.get_live_boot_id()))
+            && (self.pending_boot.is_some()
+                || self.is_record_outdated(boot_id)
+                || (lineage.is_forked() && lineage.iter_leaves().any(is_of_other_boot)))
     }
 
     /// Returns whether the process of `pending` evidently follows the one that has confirmed the replica.

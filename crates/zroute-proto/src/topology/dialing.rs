@@ -116,8 +116,10 @@ impl Topology {
     fn hears_address(&self, cx: &Context<'_>, address: SocketAddr) -> bool {
         let is_heard = |link: &&Link| link.last_hello.is_some_and(|(_, at)| cx.env.now < at + SILENCE_TIMEOUT);
         // A process that does not pass its name check may be a copy of that member, on another host.
+        // The hellos and the link map for that check take three round trips.
         let may_be_member = |link: &&Link| {
-            link.peer.is_some_and(|peer| peer.is_joined) || cx.env.now < link.opened_at + NAME_CHECK_TIME
+            link.peer.is_some_and(|peer| peer.is_joined)
+                || cx.env.now < link.opened_at + NAME_CHECK_TIME + 3 * link.rtt.get()
         };
         let links = cx.links.iter_links().filter(is_heard).filter(may_be_member);
         let mut peers = links.filter_map(|link| self.members.get(link.peer?.id));
