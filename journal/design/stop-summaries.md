@@ -54,6 +54,15 @@ One run each on real agents, on a loaded machine.
 | Behind a policer of 300 packets/s, the slowest of 40 | 4.0 s |
 | An MTU of 1,200 bytes, in one or both directions | Under 5 s |
 
+Simulated, one run each of `zroute-sim scale --nodes 300 --owners 300 --rank-order`, the second with `--stop-share 0.25`. The first column also precedes writer ids.
+
+| Mean node | Before | After |
+| --- | --- | --- |
+| Idle traffic in both directions, kB/s | 17.6 | 19.4 |
+| Heartbeat payload received while idle, kB/s | About 2.9, by that difference | 3.75 |
+| The same at 2,000 changes/s | Not measured; it did not depend on changes | 9.1, beside 532 of all traffic |
+| Death of a server; heal | 6.9 s; 1.6 s | 6.9 s; 1.6 s |
+
 ## Limits
 
 - A running row that gets another address is no stop.

@@ -38,4 +38,5 @@ Without a witness, the heartbeats expire within 9 s, and [stop summaries](stop-s
 ## Limits
 
 - A node that starts just as the guest resumes can list the dead server as alive and masked for up to 9 s. It never routes to it.
+- All results are simulated. No real guest was suspended after the change.
 - A heal returns a member only by a heartbeat that is later than the new link.
