@@ -45,6 +45,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [heartbeats](design/heartbeats.md) | Failure detection by heartbeats |
+| [stopped-clocks](design/stopped-clocks.md) | Heartbeats of a suspended virtual machine |
+| [stop-summaries](design/stop-summaries.md) | How a node knows that it lacks a stop |
 | [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
 | [starts-and-exits](design/starts-and-exits.md) | Reboots without a quorum, departures, and `zroute leave` |
 | [live-boot](design/live-boot.md) | Outdated link records, and one link for each process |

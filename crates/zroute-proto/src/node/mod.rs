@@ -6,6 +6,7 @@
 mod commands;
 mod departure;
 mod events;
+mod heartbeats;
 mod inputs;
 mod membership;
 mod removals;
@@ -31,6 +32,7 @@ use crate::rate_limiter::MemberLimiters;
 use crate::rejection::RejectionReason;
 use crate::replicas::{ReplicaStore, StagedSlice};
 use crate::state::LifecycleState;
+use crate::stops::StopTracker;
 use crate::sync::Synchronizer;
 use crate::timers::{NEVER, Time, Timer};
 use crate::topology::Topology;
@@ -45,6 +47,7 @@ pub struct Node {
     detector: FailureDetector,
     replicas: ReplicaStore,
     flooder: Flooder,
+    stops: StopTracker,
     sync: Synchronizer,
     writer: LocalWriter,
     lifecycle: Lifecycle,
@@ -70,6 +73,7 @@ impl Node {
         // Forwarding precedes all other work, since every node below this one waits for it.
         self.links.flush_live_items(&mut self.env, network);
         self.apply_live_transactions();
+        self.check_stops();
         self.run_link_timers(network);
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);
@@ -140,13 +144,6 @@ impl Node {
             self.with_topology(|topology, cx| topology.update_standby(cx, network));
         }
         self.dispatch_events();
-    }
-
-    fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
-        if self.get_state().is_joined() {
-            self.detector.record_own_heartbeat(self.env.now);
-        }
-        self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
     }
 
     fn apply_live_transactions(&mut self) {

@@ -186,6 +186,7 @@ impl ReplicaStore {
             && member.replica.covers(target)
             && member.is_alive()
         {
+            member.confirmed_end = target.get_version_end();
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             (member.is_witnessed, member.is_unmute_pending) = (true, false);
             member.has_died = false;

@@ -9,6 +9,7 @@ mod gaps;
 mod live_boot;
 mod membership;
 mod merge;
+mod missing_stops;
 mod overflow;
 mod own_rows;
 mod owner_state;

@@ -29,6 +29,8 @@ pub enum UnroutableReason {
     Drained,
     /// The owner has returned, and this node is fetching what it missed.
     CatchingUp,
+    /// The owner's heartbeats prove a stop that has not arrived in time.
+    MissingStop,
 }
 
 impl UnroutableReason {
@@ -147,8 +149,10 @@ impl OwnerState {
             Some(UnroutableReason::Drained)
         } else if self.has_unmonitored_routes() {
             Some(UnroutableReason::OwnerStarting)
+        } else if !self.is_current() {
+            Some(UnroutableReason::CatchingUp)
         } else {
-            (!self.is_current()).then_some(UnroutableReason::CatchingUp)
+            self.lacks_stop.then_some(UnroutableReason::MissingStop)
         }
     }
 
@@ -179,7 +183,10 @@ impl OwnerState {
             may_lack_rows: self.may_be_alive()
                 && self.shows_rows()
                 && may_have_rows
-                && (!self.is_current() || self.pending_boot.is_some() || self.has_unmonitored_routes()),
+                && (!self.is_current()
+                    || self.lacks_stop
+                    || self.pending_boot.is_some()
+                    || self.has_unmonitored_routes()),
             is_listed: self.is_listed(),
         }
     }
@@ -195,6 +202,11 @@ impl ReplicaStore {
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;
         if self.is_frozen && !is_own_and_current && member.is_readable() && !member.must_hide_rows() {
+            // The table's last renewal can still be valid, and an owner that has returned since then has hidden routes.
+            let is_hidden = member.visibility.routes == OwnerVisibility::Hidden && index != env.own_index;
+            if is_hidden && member.is_alive() && !member.replica.get_seen().is_empty() {
+                self.store.table.set_rows_missing(true);
+            }
             return;
         }
         self.publish_visibility(env, index, member.derive_visibility());

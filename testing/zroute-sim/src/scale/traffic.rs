@@ -32,6 +32,10 @@ fn get_message_kind(message: &Message) -> &'static str {
 }
 
 impl TrafficMeter {
+    pub(super) fn count_heartbeat_bytes(&self) -> u64 {
+        self.byte_counts.get("heartbeats").map_or(0, |counts| counts.iter().sum())
+    }
+
     /// Counts an input that came from `source_region` to `region`.
     pub(crate) fn record_input(&mut self, source_region: usize, region: usize, input: &Input) {
         let direction = match (source_region, region) {
