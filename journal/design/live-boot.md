@@ -32,6 +32,6 @@ links is less code than the rule that chose between them.
 
 With all links kept, eight copies did worse at first: two still ran after 45 s, against 8 to 17 s before. A record named only the last process that it had outbid, and
 processes that answered one record chose equal sequences, which peers never exchange. I fixed both together, so their shares are unknown. With a list of 16 and a jump that depends on the
-process, all eight exit after 4.3 to 6.4 s, and in three of four runs the original lost no route.
+process, all eight exit after 4.3 to 6.4 s, and in three of four runs the original lost no route. At a load average of 120 they took 11.9 s against the limit of 8, so that case stays open.
 
 K471 was a count: six link maps were meant to take 2 s, but took 1.5 s with jitter, and less with several seeds. The name check now also measures the time.

@@ -10,4 +10,4 @@
 | The four scripts with `outdated_record` or `saved_death` in `recovery/` | The owner's first start is a reboot, which must stay unready | Its `members.json` is deleted first | The setup needs an unfinished start, and a reboot now finishes beside a ready peer. The verdicts are unchanged |
 | `late_holder_drops_mutes.py` | Two peers restart | They also lose their tables | Tables now keep mutes, so the paused peer was not the last holder |
 | `unmute_during_start_loses_other_mutes.py` | An unmute is accepted while all peers pause | It is refused then, and repeated until it is accepted | An unmute is a write. The verdict is unchanged |
-| The cases of K11 with eight copies, K471, K483, and K14 with `--restart` | Open | Fixed. The first is `timed` | They hold |
+| The cases of K471, K483, and K14 with `--restart` | Open | Fixed | They hold |

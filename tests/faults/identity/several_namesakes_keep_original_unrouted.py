@@ -6,7 +6,7 @@ Expected: all copies exit within 8 s.
 --control has one copy.
 """
 
-# case: fixed timed K11
+# case: open K11
 
 import time
 from collections import Counter
