@@ -39,3 +39,17 @@ A restore costs as much as the run up to its snapshot.
 | 5899, with `revert,running-copy` | Both histories ended at the same version. The owner merged a peer's state, which dropped its new rows, and noticed no collision | A merge that drops own rows without a new dot is one |
 
 The seeds are those of the commit that added the oracle.
+
+## Still failing
+
+These were run at a225dc2d or earlier, without the detection of suspensions in the heartbeats.
+
+| Seeds | Violation |
+| --- | --- |
+| 1677, 1777, 2513, 3074, 4035 | P7, in fleets with a suspended or reverted host. Not traced |
+| 4072, 4574; 112321 with the seven older kinds | P6: a confirmed replica merges a writer of a new boot before that boot's link record, and keeps routing the old boot's rows. In the first two the replica was reverted |
+| 111365, 116503, with the seven older kinds | A healthy owner is unrouted or masked. In the first, an ended process's record has a higher sequence |
+| 3831, with `revert,running-copy` | Two copies of one memory take their connection for one to themselves, and neither exits |
+
+`stops_beyond_the_link_capacity_cause_no_congestion_collapse` still depends on its seed: of 16, one dropped 282,000 packets, one 122,000,
+and the others 61,000 to 89,000. No fix was tried.
