@@ -48,11 +48,11 @@ impl OwnerState {
     /// Returns whether the process of `pending` evidently follows the one that has confirmed the replica.
     fn is_successor(&self, pending: &PendingBoot) -> bool {
         let lineage = self.replica.history.get_lineage();
-        let has_last_writer = lineage
-            .find_record(lineage.get_last_writer())
-            .is_some_and(|last| last.boot_id == pending.boot_id && lineage.is_after_all_others(last.id));
+        // After the loss of a disk, the new boot's writer is concurrent with the last one.
+        let has_written =
+            lineage.iter_leaves().filter_map(|id| lineage.find_record(id)).any(|leaf| leaf.boot_id == pending.boot_id);
         !pending.is_reported_dead
-            && (has_last_writer || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
+            && (has_written || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
     }
 }
 
