@@ -98,6 +98,10 @@ def replace_rows(host):
     return send_write(host, "replace", changes, "PUT", "/v1/instances", {"instances": rows})
 
 
+def leave_fleet(host):
+    return send_write(host, "replace", dict.fromkeys(ROW_IDS), "POST", "/v1/leave")
+
+
 def write_and_delete_rows(host, row_count):
     row = {"op": "upsert", "app": "bulk", "address": "127.0.0.2:8080", "state": "running"}
     for kind, change in (("bulk", row), ("bulk_delete", {"op": "delete"})):

@@ -5,6 +5,7 @@ import subprocess
 import time
 from contextlib import ExitStack, nullcontext
 
+from clients import leave_fleet
 from hosts import Host, get_time
 
 from disks import create_backup, fill_file_system, release_file_system, replace_directory
@@ -180,6 +181,19 @@ class Faults:
             self.host.record_purge(get_time(), is_certain=True)
             self.start_host()
 
+    def leave_and_return(self):
+        with self.cluster.record_outage(self.host.name):
+            wait_until(lambda: not self.host.node.is_running() or leave_fleet(self.host), 40, "the leave")
+            wait_until(lambda: not self.host.node.is_running(), 20, f"{self.host.name} exits after its leave")
+            self.lose_memory()
+            self.sleep_randomly(0, 3, 12)
+            if self.choose_option("loses its disk", [False, True, True]):
+                backup = self.choose_backup()
+                self.host.replace_disk(backup)
+                if not backup:
+                    self.host.record_purge(get_time(), is_certain=False)
+            self.start_host()
+
     def create_namesake(self, backup):
         namesake = Host(self.cluster, self.host.name, self.host.node.region)
         namesake.clock_offset_s = self.choose_option("namesake's clock offset", CLOCK_OFFSETS_S)
@@ -251,6 +265,7 @@ MAIN_FAULTS = [
     Faults.lose_disk_in_isolation,
     Faults.remove_and_return,
     Faults.remove_and_replace,
+    Faults.leave_and_return,
     Faults.start_clone,
     *[Faults.lose_disk_with_late_holder, Faults.replace_across_cut] * 3,
 ]
