@@ -45,8 +45,9 @@ class Host:
 
     def delete_table(self):
         self.node.kill()
-        self.node.table_path.unlink(missing_ok=True)
-        self.cluster.add_entry("table_losses", host=self.label, time=get_time())
+        if self.node.table_path.exists():
+            self.node.table_path.unlink()
+            self.cluster.add_entry("table_losses", host=self.label, time=get_time())
 
     def reboot(self):
         self.delete_table()
@@ -69,7 +70,7 @@ class Host:
         self.cluster.add_entry("histories", id=self.history, name=self.name, time=get_time(), is_isolated=is_isolated)
 
     def record_disk_loss(self):
-        self.cluster.add_entry("disk_losses", history=self.history)
+        self.cluster.add_entry("disk_losses", history=self.history, time=get_time())
 
     def record_purge(self, time, is_certain):
         """Record the start of an empty disk under a removed name, which hides that name's earlier rows."""

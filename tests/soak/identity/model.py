@@ -61,7 +61,7 @@ class Episode:
             holders = stable_names - missing_names - {self.histories[wait["history"]]["name"]}
             if wait["applied_count"] + len(missing_names) == len(names) and holders:
                 replicated_waits[wait["history"]].append(wait["start"])
-        lost_histories = {entry["history"] for entry in self.record["disk_losses"]}
+        lost_histories = {entry["history"] for entry in self.select_entries("disk_losses")}
         for request in self.select_entries("writes", "start"):
             if 400 <= request["status"] < 500:
                 continue

@@ -107,7 +107,7 @@ def load_first_episode(text):
     record = json.loads(text)
     end = record["checkpoints"][0]["time"]
     return {
-        section: [entry for entry in entries if entry.get("time", entry.get("start", 0)) <= end]
+        section: [entry for entry in entries if entry.get("time", entry.get("start")) <= end]
         for section, entries in record.items()
     }
 
