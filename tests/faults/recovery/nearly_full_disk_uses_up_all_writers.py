@@ -8,7 +8,7 @@ Got: each failure has added a writer. The stop is refused, also after a restart,
 --control has 100 failures.
 """
 
-# case: open-strict K602
+# case: fixed K602
 
 from disks import fill_file_system, mount_tmpfs, release_file_system
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

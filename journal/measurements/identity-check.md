@@ -1,0 +1,64 @@
+# The independent check of owner identity
+
+A model that wrote none of the protocol wrote [`tests/soak/identity`](../../tests/soak/identity/README.md), whose README lists the promises and the exemptions.
+It also read the protocol's README and parts of its code, to choose scenarios. All runs had 7 agents of the dev profile on one 32-core machine, at a load of 50 to 110.
+
+## The last run
+
+`tests/soak/identity/run DIRECTORY 6 51 61 62 63 64`, on the commit "Pass on other owners' changes before a fenced process exits". That precedes the stop count.
+Seeds 51 and 63 started on 0.3.0. **It exited with 1: one violation, K603.** The checker reported all 12 planted wrong answers.
+
+| Recorded | Count |
+| --- | --- |
+| Episodes, faults | 30, 64 |
+| Writes, acknowledged ones | 56,686, 52,805 |
+| Lookups, listings, rows in watches, waits | 624,117, 19,377, 316,418, 13,775 |
+
+| Rule | Checks | Violations |
+| --- | --- | --- |
+| P1 acknowledged writes | 3,780 | 0 |
+| P2 versions | 1,192,680 | 0 |
+| P6 shown stops; stops hold | 657,443; 2,162 | 0 |
+| Routes follow confirmed writes | 1,218,806 | 0 |
+| Healthy rows stay routed | 759,304 | 0 |
+| Transactions are atomic | 107,302 | 0 |
+| Reboots, drains, leases and checks, and P7 end routes | 1,031,968, 15,277, 2,162 and 533 | 0 |
+| Drains and mutes persist | 2,799 | 0 |
+| P8 equal rows; interfaces agree | 630; 630 | 0 |
+| Conflicts have a cause | 3,520 | 1 |
+
+It drew no `zroute leave` and no reboot inside a cut. Earlier builds had 12 and 5 episodes of those alone, without a violation. About 175 episodes preceded it in all.
+
+## Bugs
+
+| Id | Bug | Found by | State |
+| --- | --- | --- | --- |
+| K600 | 64 ordinary deletes after a clean heal made conflicts of healthy rows | A scenario | Fixed |
+| K601 | An earlier write from a late holder replaced a later one's check, lease and metadata | A scenario. The check cannot see it, since each content has its own address | Fixed |
+| K602 | A nearly full disk used up all 8,192 writers, at 12 a second, and stops were then refused | A scenario | Fixed |
+| K603 | A health verdict counts as a write against another history's lost deletes | The last run | Open |
+
+Four runs before K600's fix had healthy rows that lost their routes an episode or more after a heal. They match K600, but were not traced. None did after the fix.
+
+## Other scenarios
+
+These ran once each, on builds before the last, and held.
+
+- A virtual machine that is reverted with its memory (`reverted_guest_writes.py`): a stop, delete, drain or start before the revert and another write after it, also with `--more-writes`.
+  In one run, before the transport detected reverts, the guest's own answers were still stale after 20 s.
+- Upgrades from 0.3.0 with backups from before a drain, an undrain, a delete and a reboot, with an empty disk, and with a lagging peer.
+- A removed name's replacement after `retention`, equal siblings with checks and leases, and 60,000 siblings through restarts and a disk loss.
+
+## Errors of the checker
+
+| What it reported or missed | Cause |
+| --- | --- |
+| It missed planted lost writes | It counted the hosts' creation and later episodes' disk losses against durability. P1 was weaker in all runs before the last |
+| It missed a planted route to a stopped row | It did not require a running write |
+| A lookup behind a complete wait | The observer had been replaced, and its namesake had confirmed |
+| A route after a shown stop | The stop's own history had written the row again, which left the other history's row without a conflict |
+| Lost and returned rows | A removal and an empty disk hide them, and a backup from before the removal restores them. Both are documented |
+| An unrouted row of a surviving original | Its write was a repeat without a version, and the replacement's write superseded it |
+| A conflict of two running rows of different boots | Probably a delete that its history had overwritten, which is documented. The record was not kept |
+
+The listed version of a conflict can rise without a line in a watch, so the two can differ. Neither decreases.
