@@ -1,0 +1,48 @@
+# Review of the changed tests of 0.4.0
+
+This is a model's review, by an agent that wrote none of the changes. It covers the commits from 989613b5 to 46ad7e39.
+
+It compared each Rust test function and constant with its predecessor, each Python script as a syntax tree without imports, all fault cases, the
+CI scripts and the diffs of the simulator's checkers. It read the Rust tests and did not run them. It did not read the simulator's new causal
+model (`history/`), on which the checkers depend.
+
+## Weaker replacements
+
+| Test | What is no longer checked | Verdict |
+| --- | --- | --- |
+| `recovery_drops_rows_after_many_deletes.py --lagging`, `handover_of_many_deletes_puts_no_row_in_doubt` | A late holder's row is routed after 33,000 unrelated deletes. The limit is now 64 | **The product promises less.** It follows from the design, and the guarantees state it. The row is kept |
+| `concurrent_histories`, `verdicts_after_an_old_disk_undo_no_lost_write`, `handover_keeps_the_running_rows_*` | A later `running` is routed after a concurrent stop | Justified: no clock orders them. The tests require exact sets of conflicts, and that one write ends them |
+| `inferred_deletes`, `isolated_owners`, `disks`, `paused_peer_restores_rows_removed_after_reboot.py` | A deleted or removed row is absent. It may be listed as a conflict | Justified. The routes are checked as before |
+| `data/recovery_tests.rs` | A client's write wins over every verdict. `replica_tests.rs` exempts a key with a later verdict after a fork, and has 3 keys instead of 4 | An accepted deviation from the design. A deleted row can be listed again, and is not routed |
+| `start_on_a_slow_link_*`, `single_row_and_stop_overtake_a_large_merge_on_a_slow_link` | A start without a table has a fresh route to a small owner while it loads a large one. It may now be stale | **The product promises less** during such a start, so that ready means complete. The tests were replaced after they failed on that change. The changelog states it |
+| `stops_beyond_the_link_capacity_*`, `propagation_load.py` (K260), `zroute-sim overload` | An overloaded or starved observer masks no healthy owner | Justified: the alternative is a fresh route to a stopped instance. The Python script excuses every mask on such an observer, since a watch gives no reason |
+| The simulator's checker of healthy routes | No mask within 20 s of a fault, if the observer says that it lacks a stop | The reason is true, but the exemption is **wider than needed.** Any stop in the owner's whole history satisfies it, so it trusts the product's own flag. It could require a stop that the observer does not show |
+| `one_of_two_copies_of_a_memory_exits_*`, new in this release | Both rows are `stopped`, and listed on every node. They may be conflicts, and only one node's listing is read | Acceptable: the routes are checked everywhere. The guarantees said `stopped`, and are corrected |
+| `shared_roster_costs_one_byte_for_each_member` | 1.1 bytes for each member; now 2.2 | Justified: the cost of the stop tag, with the same margin |
+| `malformed_oversized_*`, `check_output` | Trailing bytes are rejected; a relayed part in a pack is validated | Justified: the wire format is extensible, and relays pack parts |
+| `released_table_is_resumed_whole_*` | The migrated delete bound and liveness | **Not necessary,** since `MemberView` has the liveness. The kills at each store and the second table are stricter |
+| `outdated_removal_reverts_drain_of_restored_server.py` | The cut-off peers held the same drain state as all others, and the expected state was also that of a new server | **Not necessary, and corrected.** The server is drained again after its return, and the original assertions are back. It also checks the routes, and has the case `--undrained`. Both held in four of four runs |
+| `only_member_never_ready_after_reboot.py` | The only server is fresh after a reboot although `join` names an address that never answered | Justified: that is K14's input. The changelog states it |
+| `dead_seed_does_not_delay_a_new_server` | 0.2 s with a dead seed; now 1.2 s | Justified: the wait is the fix of K272. The old limit stays for live seeds |
+| `failed_write_in_a_closed_gap_is_reverted_whole` | A failed write is reverted | Justified: the guarantees let it take effect. The outcome is still exact |
+| The rollback's tests, `upgrade_on_full_tmpfs_fails_running_proxy.py --start`, the tuning modes | Features that are deleted | Justified. The changelog lists each |
+| The simulator's checkers | The exemptions of [sim.md](sim.md). Besides, P6 for boots stays off for the rest of a run once a revert has opened a collision | Justified by the design and the new faults. The last has no entry, and could end at convergence |
+
+## As strict or stricter
+
+The reasons of all other rows of these files are true, and their replacements are as strict: [api](api.md), [ci](ci.md), [cleanup](cleanup.md), [heartbeats](heartbeats.md),
+[identity-agent](identity-agent.md), [identity-fault-scripts](identity-fault-scripts.md), [identity-protocol](identity-protocol.md), [propagation](propagation.md), [sim](sim.md), [starts](starts.md).
+The merged Python helpers keep every timeout. No case that was `fixed` in 0.3.0 has become open. The audit's rule for holders is stricter.
+The query for an unknown writer had lost its unit test with `successors_tests.rs`, and has one again.
+
+## Changes without an entry
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `an_unpublished_table_gives_servfail_*` | The SERVFAIL count is 6 instead of 5 | Right: the test sends one more query that gets SERVFAIL |
+| `.ci/faults shared` | 2.5 cases for each core instead of 0.5, beside other steps, on a build without fat LTO | The load has changed, although no limit has. It is harder for deadlines. A case that only watches for a wrong answer during a fixed time can miss one more easily |
+| The unit tests of `gaps.rs`, `stamp.rs`, `purged_changes.rs`, `data/removal.rs` and `version_set.rs` | Deleted with their code | Justified. `DotSet` has the model test of `VersionSet` |
+| `stop_that_includes_a_stopped_row_*`, `late_refusal_during_a_sliced_merge_*`, `repeated_snapshot_queries_*`, `only_a_valid_snapshot_*`, `large_reply_to_a_digest_*` | The setup uses writers instead of epochs | The assertions are the same |
+| `lifecycle/tests.rs`, `topology/tests.rs`, `detector/heartbeats/tests.rs` | The setups have the new fields, and remote heartbeats arrive in a packet | The assertions are the same |
+| `first_snapshot_is_stored_in_slices_*` | One dot is seen during the merge, instead of none | Right: it is the writer's record |
+| `bad_input/generator.rs` | It draws other values, so the saved regression seeds give other inputs | Unavoidable |
