@@ -42,7 +42,7 @@ The seeds are those of the commit that added the oracle.
 
 ## Still failing
 
-These were run at a225dc2d or earlier, without the detection of suspensions in the heartbeats.
+These were run at a225dc2d or earlier, without the detection of suspensions in the heartbeats. The first two rows pass since; [later seeds](../measurements/seeds-0.4.0.md) have the current failures.
 
 | Seeds | Violation |
 | --- | --- |
