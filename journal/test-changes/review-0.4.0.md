@@ -1,6 +1,6 @@
 # Review of the changed tests of 0.4.0
 
-This is a model's review, by an agent that wrote none of the changes. It covers the commits from 989613b5 to 46ad7e39.
+This is a model's review, by an agent that wrote none of the changes. It covers the commits from 989613b5 to 8c358148.
 
 It compared each Rust test function and constant with its predecessor, each Python script as a syntax tree without imports, all fault cases, the
 CI scripts and the diffs of the simulator's checkers. It read the Rust tests and did not run them. It did not read the simulator's new causal
