@@ -42,7 +42,7 @@ heartbeats, or a new process has drawn its predecessor's, and the packets with t
   another uplink replayed only from the time at which it had last heard that parent. It now replays all recent items, and the slowest stop of 12 runs took 0.66 s. A longer replay window, the first guess, changed nothing.
 - With overloaded processors and small socket buffers, a stop took 2 s or more in 1 of 12 simulated runs before these changes, and in 2 of 12 after them. Requests for a lost datagram waited in both
   backlogs, and a sender that had read no report of congestion kept it for only 0.9 s. It now keeps it for 2.9 s while either end has a backlog, and the slowest stop of 18 runs took 1.7 s.
-- A stop first had 1.5 s to follow its heartbeat. Behind the policer, which also delays heartbeats, one then stayed a fresh route for 5.4 s. It now has 0.9 s.
+- A stop first had 1.5 s to follow its heartbeat. Behind the policer, which also delays heartbeats, one then stayed a fresh route for 5.4 s. It now has 0.9 s. One passing run made that look like a fix. It is none: see the repeated runs below.
 
 ## Results
 
@@ -51,8 +51,15 @@ One run each on real agents, on a loaded machine.
 | Case | Fresh route to the stopped instance |
 | --- | --- |
 | Inside a bulk write at 20 kB/s | 4.2 s |
-| Behind a policer of 300 packets/s, the slowest of 40 | 4.0 s |
 | An MTU of 1,200 bytes, in one or both directions | Under 5 s |
+
+Behind a policer of 300 packets/s, the slowest of 40 stops, with all runs of a build at the same time. The case stays open.
+The likely cause, not traced, is that the policer delays the heartbeat that reports the stop.
+
+| Build | Runs over 5 s | Range |
+| --- | --- | --- |
+| Without summaries | 12 of 12 | 10.0 to 20.7 s |
+| With summaries | 5 of 16 | 3.6 to 8.7 s |
 
 Simulated, one run each of `zroute-sim scale --nodes 300 --owners 300 --rank-order`, the second with `--stop-share 0.25`. The first column also precedes writer ids.
 

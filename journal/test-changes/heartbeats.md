@@ -11,3 +11,4 @@
 | `propagation_load.py`, as in `starved_hubs_delay_changes_between_healthy_servers.py` | No observer unroutes an owner | A starved or rate-limited observer may mask a live owner. A death or a stale table there, and any change elsewhere, still fail | Stops reach the starved hubs after 14 s |
 | `small_path_mtu_keeps_stopped_instance_fresh.py --like-full-cut` | Open, 10 s | `--within-5-s`, fixed, also in one direction | Stricter |
 | `stop_inside_bulk_write_stays_fresh_route_on_slow_link.py` | Open, 15 s | Fixed, 5 s | Stricter |
+| `policed_link_delays_stop_until_bulk_write_ends.py` | Marked as fixed after one passing run, never released so | Open, with the same 5 s | It fails in 5 of 16 runs |
