@@ -4,7 +4,7 @@
 
 | First seed | Seeds run | Failed | Use |
 | --- | --- | --- | --- |
-| 5000000 | 27,692 | 10 | It guided one fix: a drain just after a revert (5032553) |
+| 5000000 | 27,692 | 10 | It guided one attempt, described below |
 | 7000000 | 48,557 | 20 | It guided no fix |
 
 15 of those 20 revert a virtual machine's memory, which the simulator of 0.3.0 could not do. So the rate is not comparable with its 24 of 200,000, which also had larger fleets.
@@ -21,3 +21,9 @@
 | Starts | | 7043341. In 7027971 a start finds its own name alive after a peer resumes from a suspension |
 
 Only the two with a cause were traced. From the first range, 5001013 and 5039097 are the expected failure of K604.
+
+## A drain just after a revert
+
+In 5032553 a drain just after a revert is lost, and the host stays routed. d61458f4 made an owner repeat each drain or mute that a peer lacks although it has seen its dot.
+That seed passed, but in seed 413 a healthy host then stayed unrouted, so the change was reverted. The likely cause, not traced, is that it repeats an older drain over a later undrain.
+5032553 is an expected failure of K604. The sweep from 7000000 was not repeated after this revert.

@@ -13,7 +13,6 @@ use super::health::{CheckFailure, Health};
 use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::store::Store;
-use crate::identity::control::ControlChange;
 use crate::identity::dots::Dot;
 
 type KeyEntries<'a> = SmallVec<[(Dot, Change<'a>); 1]>;
@@ -58,15 +57,6 @@ impl Replica {
             let is_equal = own.len() == other.len() && own.iter().all(|entry| other.contains(entry));
             if !is_equal && !is_peer_behind {
                 append_repair(&mut repairs, own.into_iter().chain(other));
-            }
-        }
-        // A later change of the abandoned run would supersede a drain or a mute that is really the latest.
-        for own in self.history.iter_settings().filter(|own| own.is_enabled && snapshot.seen.contains(own.dot)) {
-            let is_first = self.history.get_setting_writes(&own.key).iter().find(|(_, is_enabled)| *is_enabled)
-                == Some(&(own.dot, true));
-            if is_first && !snapshot.history.settings.contains(&own) {
-                let id = ControlChange::Setting { key: own.key, is_enabled: true }.format_id();
-                Change::new(&id, None).encode(&mut repairs);
             }
         }
         repairs
