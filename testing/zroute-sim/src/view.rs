@@ -12,7 +12,7 @@ use crate::host::Process;
 use crate::workload::{APP_NAMES, get_address, identify_row, parse_index};
 use crate::{HostIndex, Time};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ObservedRow {
     pub(crate) revision: usize,
     pub(crate) version: u64,

@@ -9,6 +9,8 @@ use crate::view::{ObservedRow, OwnerView};
 
 /// A node that has had no path to any running peer for this long knows that it hears none.
 const ISOLATION_TIME: Duration = Duration::from_secs(5);
+/// The limit of P3 for one write.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct AnswerChecker;
 
@@ -29,11 +31,15 @@ impl Checker for AnswerChecker {
             return Ok(());
         }
         let is_running = |(key, row): (usize, ObservedRow)| {
+            let is_of_current_boot = |host| {
+                // The write that repeats a row after a reboot may be in transit, unless the observer shows its version.
+                let has_arrived = evidence.get_view(host, owner).get_row(key).is_none_or(|own| own.version <= row.version);
+                let time = if has_arrived { evidence.now } else { evidence.now - MAX_TRANSIT_TIME };
+                evidence.is_of_current_boot(host, key, row.revision, time)
+            };
             history.keys[key].revisions[row.revision].is_running()
                 && !row.is_in_conflict
-                && evidence
-                    .find_host(owner)
-                    .is_some_and(|host| evidence.is_of_current_boot(host, key, row.revision, evidence.now))
+                && evidence.find_host(owner).is_some_and(is_of_current_boot)
         };
         if evidence.may_be_muted(observer, owner) {
             return Ok(());

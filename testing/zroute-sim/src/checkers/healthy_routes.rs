@@ -3,20 +3,42 @@
 
 use std::time::Duration;
 
-use zroute_table::State;
-
 use super::{CheckResult, Checker, Evidence, Promise};
-use crate::HostIndex;
 use crate::health::STABILITY_WINDOW;
-use crate::history::{Setting, WriteRecord};
+use crate::history::{Key, Setting, WriteOutcome, WriteRecord};
 use crate::view::OwnerView;
+use crate::{FixedMap, HostIndex, Time};
 
 /// Time after an unmute by which an undisturbed fleet routes to the owner again.
 const UNMUTE_LIMIT: Duration = Duration::from_secs(2);
 /// No node masks an owner for a stop that is younger than this.
 const MIN_STOP_DELAY: Duration = Duration::from_millis(800);
+/// Time after the arrival of the last overdue stop by which the mask ends.
+const UNMASK_LIMIT: Duration = Duration::from_secs(1);
 
-pub(super) struct HealthyRouteChecker;
+#[derive(Default)]
+pub(super) struct HealthyRouteChecker {
+    /// By observer and owner, the last time at which an unshown stop justified a mask.
+    missing_stop_times: FixedMap<(HostIndex, HostIndex), Time>,
+}
+
+impl HealthyRouteChecker {
+    /// Whether `observer` masks `owner` for a stop that a recent fault has kept from it.
+    fn is_masked_for_stop(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> bool {
+        if !evidence.get_view(observer, owner).lacks_stop {
+            return false;
+        }
+        if may_lack_stop(evidence, observer, owner) {
+            self.missing_stop_times.insert((observer, owner), evidence.now);
+        }
+        !evidence.health.is_undisturbed_since(evidence.now - STABILITY_WINDOW)
+            && self.missing_stop_times.get(&(observer, owner)).is_some_and(|&time| evidence.now <= time + UNMASK_LIMIT)
+    }
+
+    fn check_pair(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
+        if self.is_masked_for_stop(evidence, observer, owner) { Ok(()) } else { check_routes(evidence, observer, owner) }
+    }
+}
 
 /// Checks that the first table of `observer` includes `owner`, if that has long been healthy.
 fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
@@ -34,14 +56,23 @@ fn check_first_table(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
     Ok(())
 }
 
-/// Whether a stop by `owner` may be overdue somewhere, because a recent fault has kept it from flooding.
-fn may_lack_stop(evidence: &Evidence, owner: HostIndex) -> bool {
-    let (history, start) = (&evidence.owners[owner], evidence.now - STABILITY_WINDOW);
-    let is_stop =
-        |&(key, revision): &(usize, usize)| history.keys[key].revisions[revision].state != Some(State::Running);
-    let is_overdue = |write: &WriteRecord| write.end_time < evidence.now - MIN_STOP_DELAY;
-    !evidence.health.is_undisturbed_since(start)
-        && history.writes.iter().any(|write| is_overdue(write) && write.changes.iter().any(is_stop))
+/// Whether `observer` may lack an overdue stop by `owner`, or an earlier write that it needs to verify such a stop.
+fn may_lack_stop(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> bool {
+    let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
+    let is_unshown = |write: &WriteRecord| {
+        write.changes.iter().any(|&(key, revision)| {
+            // A later or an equal value does not prove that this write has arrived.
+            let is_ambiguous = view.get_held_revision(key) != Some(revision) || history.is_repeated(key, revision);
+            !evidence.is_revision_visible(observer, owner, key, revision)
+                || is_ambiguous && write.end_time > evidence.convergence_time
+        })
+    };
+    let is_overdue_stop = |write: &WriteRecord| {
+        let is_stop = |&(key, revision): &(Key, usize)| !history.keys[key].revisions[revision].is_running();
+        write.end_time < evidence.now - MIN_STOP_DELAY && write.changes.iter().any(is_stop)
+    };
+    let mut writes = history.writes.iter().filter(|write| !matches!(write.outcome, WriteOutcome::Refused(_)));
+    writes.find(|write| is_unshown(write)).into_iter().chain(writes).any(is_overdue_stop)
 }
 
 /// Whether `observer` may mask `owner`, if that is alive and both are stably connected.
@@ -52,10 +83,9 @@ fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> 
     let unmute_start = if is_undisturbed { evidence.now - UNMUTE_LIMIT } else { start };
     history.load_end > start
         || evidence.was_muted_since(observer, owner, unmute_start)
-        || (evidence.get_view(observer, owner).lacks_stop && may_lack_stop(evidence, owner))
 }
 
-fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
+fn check_routes(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
     let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
     let Some(host) = evidence.find_connected_host(observer, owner) else { return Ok(()) };
     if !evidence.is_fresh(observer)
@@ -105,11 +135,45 @@ impl Checker for HealthyRouteChecker {
         if evidence.views[observer].first_scan_time == evidence.now {
             check_first_table(evidence, observer, owner)?;
         }
-        check_pair(evidence, observer, owner)
+        self.check_pair(evidence, observer, owner)
     }
 
     fn check_periodically(&mut self, evidence: &Evidence) -> CheckResult {
         let hosts = 0..evidence.views.len();
-        hosts.clone().try_for_each(|observer| hosts.clone().try_for_each(|owner| check_pair(evidence, observer, owner)))
+        hosts.clone().try_for_each(|observer| hosts.clone().try_for_each(|owner| self.check_pair(evidence, observer, owner)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zroute_table::State;
+
+    use super::*;
+    use crate::history::{Boot, WriteKind, WriteOrigin};
+    use crate::knowledge::WriteSet;
+    use crate::view::ObservedRow;
+
+    /// Commits one write of key `i` with each of `states`, and returns whether an observer of `shown_keys` may lack a stop.
+    fn evaluate_exemption(states: &[State], shown_keys: &[Key]) -> bool {
+        let (time, mut evidence) = (Duration::from_secs(100), Evidence::new(Duration::from_secs(110), 2));
+        let (history, view) = (&mut evidence.owners[0], &mut evidence.views[1].owners[0]);
+        view.is_readable = true;
+        for (key, &state) in states.iter().enumerate() {
+            let (revision, boot) = (history.select_revision(key, Some(state), 0, 0, false), Boot::default());
+            let certain_predecessors = WriteSet::new();
+            let origin = WriteOrigin { time, host: 0, boot, history_start: time, min_version: 0, certain_predecessors };
+            let write = history.record_write(WriteKind::Changes, vec![(key, revision)], origin);
+            history.record_outcome(time, write, WriteOutcome::Acknowledged(1), WriteSet::new());
+            view.rows.push(shown_keys.contains(&key).then_some(ObservedRow { revision, ..ObservedRow::default() }));
+        }
+        may_lack_stop(&evidence, 1, 0)
+    }
+
+    #[test]
+    fn only_an_unshown_write_up_to_a_stop_justifies_a_mask() {
+        let states = [State::Running, State::Stopped, State::Running];
+        for (shown_keys, expected) in [(&[0, 1, 2][..], false), (&[0, 1], false), (&[0, 2], true), (&[1, 2], true)] {
+            assert_eq!(evaluate_exemption(&states, shown_keys), expected, "with the keys {shown_keys:?}");
+        }
     }
 }

@@ -379,7 +379,7 @@ pub(crate) fn create_checkers(forbids_masking: bool) -> Vec<Box<dyn Checker>> {
         Box::new(availability::AvailabilityChecker),
         Box::new(dead_servers::DeadServerChecker),
         Box::<propagation::PropagationChecker>::default(),
-        Box::new(healthy_routes::HealthyRouteChecker),
+        Box::<healthy_routes::HealthyRouteChecker>::default(),
         Box::new(answers::AnswerChecker),
         Box::new(convergence::ConvergenceChecker),
     ];

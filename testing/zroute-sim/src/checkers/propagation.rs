@@ -42,10 +42,16 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
             && evidence.health.is_path_healthy_since(origin_host, host, time - SETTLING_TIME)
     };
     let changes = &evidence.owners[owner].writes[write].changes;
+    let is_shown = |observer: HostIndex, key, revision| {
+        // A resumed table unmasks no owner until it is first fresh, but must hold the row.
+        let is_held = || history.is_revision_reflected(key, evidence.get_view(observer, owner).get_revision(key), revision);
+        evidence.is_revision_visible(observer, owner, key, revision)
+            || evidence.views[observer].last_renewal_time.is_zero() && is_held()
+    };
     let is_late = |observer: HostIndex| {
         !evidence.is_masked_for_space(observer, owner, time - SETTLING_TIME)
             && !evidence.was_muted_since(observer, owner, time - SETTLING_TIME)
-            && changes.iter().any(|&(key, revision)| !evidence.is_revision_visible(observer, owner, key, revision))
+            && changes.iter().any(|&(key, revision)| !is_shown(observer, key, revision))
     };
     (0..evidence.views.len())
         .filter(|&host| {

@@ -83,7 +83,9 @@ impl Checker for StopChecker {
             // The boots of two hosts have no order, and either host can keep the name.
             if let Some((revision, _)) = seen_key.row.filter(|_| !history.has_clone) {
                 let first_boot = history.iter_writes(key, revision).next().map(|write| write.origin.boot);
-                let boots = first_boot.into_iter().chain(seen.boot.map(|(boot, _)| boot));
+                // A revert may have abandoned a boot that followed its snapshot.
+                let is_kept = |boot: &Boot| !history.collision_periods.iter().any(|period| period.contains(&boot.time));
+                let boots = first_boot.filter(is_kept).into_iter().chain(seen.boot.map(|(boot, _)| boot));
                 seen.boot = boots.max_by_key(|boot| boot.time).map(|boot| (boot, view.generation));
             }
         }
@@ -103,7 +105,7 @@ impl Checker for StopChecker {
                     ));
                 }
             }
-            if let Some((boot, _)) = seen.boot.filter(|_| !history.has_clone && history.collision_periods.is_empty())
+            if let Some((boot, _)) = seen.boot.filter(|_| !history.has_clone)
                 && history.iter_writes(key, row.revision).all(|write| write.origin.boot.time < boot.time)
             {
                 return Err(format!("n{observer} routes to {row:?} of n{owner}/k{key} after seeing {boot:?}"));

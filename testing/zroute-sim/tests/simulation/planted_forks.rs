@@ -68,6 +68,23 @@ fn stop_checker_remembers_a_stop_across_a_removal() {
 }
 
 #[test]
+fn stop_checker_detects_a_route_of_an_earlier_boot_after_a_revert_has_converged() {
+    assert_violation(Promise::Stops, "after seeing Boot", |simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.run_until_converged()?;
+        simulation.run_for(seconds(1.0))?;
+        let previous = save_row(simulation, 0);
+        simulation.apply_action(Action::Reboot(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_until_converged()?;
+        plant_row(simulation, &previous)
+    });
+}
+
+#[test]
 fn monotonicity_checker_detects_a_row_that_a_removal_has_deleted() {
     assert_violation(Promise::Monotonicity, "which was not deleted", |simulation| {
         simulation.apply_action(Action::Kill(OWNER))?;

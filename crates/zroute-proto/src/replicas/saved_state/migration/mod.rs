@@ -219,3 +219,22 @@ fn create_journal_entry(replica: LegacyReplica, drain: LegacyDrain, is_own: bool
     let history = convert_history(&seen, LegacyState { epoch, drain }, replica.delete_bounds.get_end());
     (SavedReplica { history, deferred_changes, base: Some(base.into()), siblings: Vec::new() }, watermark_start.version)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Format 1 does not record which versions were deletes, so a concurrent row must be a conflict with any of them.
+    #[test]
+    fn every_version_of_a_table_of_0_2_0_may_be_a_forgotten_delete() {
+        let content = include_bytes!("../../../../../../tests/support/table-0.2.0");
+        let mut table = Writer::reopen_anonymous_copy(content).unwrap();
+        migrate_saved_state(&mut table).unwrap();
+        assert_eq!(table.iter_owners().count(), 3);
+        for owner in table.iter_owners() {
+            let history = SavedReplica::load(&table, owner.index).unwrap().0.history;
+            let bounds = Vec::from_iter(history.deletes.iter().map(|deletes| (deletes.writer, deletes.forgotten + 1)));
+            assert_eq!(bounds, [(WriterId::LEGACY, history.described.get_version_end())], "{}", owner.node);
+        }
+    }
+}
