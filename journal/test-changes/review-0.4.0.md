@@ -16,17 +16,17 @@ model (`history/`), on which the checkers depend.
 | `data/recovery_tests.rs` | A client's write wins over every verdict. `replica_tests.rs` exempts a key with a later verdict after a fork, and has 3 keys instead of 4 | An accepted deviation from the design. A deleted row can be listed again, and is not routed |
 | `start_on_a_slow_link_*`, `single_row_and_stop_overtake_a_large_merge_on_a_slow_link` | A start without a table has a fresh route to a small owner while it loads a large one. It may now be stale | **The product promises less** during such a start, so that ready means complete. The tests were replaced after they failed on that change. The changelog states it |
 | `stops_beyond_the_link_capacity_*`, `propagation_load.py` (K260), `zroute-sim overload` | An overloaded or starved observer masks no healthy owner | Justified: the alternative is a fresh route to a stopped instance. The Python script excuses every mask on such an observer, since a watch gives no reason |
-| The simulator's checker of healthy routes | No mask within 20 s of a fault, if the observer says that it lacks a stop | The reason is true, but the exemption is **wider than needed.** Any stop in the owner's whole history satisfies it, so it trusts the product's own flag. It could require a stop that the observer does not show |
+| The simulator's checker of healthy routes | No mask within 20 s of a fault, if the observer says that it lacks a stop | The reason is true, but the exemption is **wider than needed.** Any stop in the owner's whole history satisfies it, so it trusts the product's own flag. It could require a stop that the observer does not show. [Corrected](sweep.md) |
 | `one_of_two_copies_of_a_memory_exits_*`, new in this release | Both rows are `stopped`, and listed on every node. They may be conflicts, and only one node's listing is read | Acceptable: the routes are checked everywhere. The guarantees said `stopped`, and are corrected |
 | `shared_roster_costs_one_byte_for_each_member` | 1.1 bytes for each member; now 2.2 | Justified: the cost of the stop tag, with the same margin |
 | `malformed_oversized_*`, `check_output` | Trailing bytes are rejected; a relayed part in a pack is validated | Justified: the wire format is extensible, and relays pack parts |
-| `released_table_is_resumed_whole_*` | The migrated delete bound and liveness | **Not necessary,** since `MemberView` has the liveness. The kills at each store and the second table are stricter |
+| `released_table_is_resumed_whole_*` | The migrated delete bound and liveness | **Not necessary,** since `MemberView` has the liveness. The kills at each store and the second table are stricter. [Corrected](sweep.md) |
 | `outdated_removal_reverts_drain_of_restored_server.py` | The cut-off peers held the same drain state as all others, and the expected state was also that of a new server | **Not necessary, and corrected.** The server is drained again after its return, and the original assertions are back. It also checks the routes, and has the case `--undrained`. Both held in four of four runs |
 | `only_member_never_ready_after_reboot.py` | The only server is fresh after a reboot although `join` names an address that never answered | Justified: that is K14's input. The changelog states it |
 | `dead_seed_does_not_delay_a_new_server` | 0.2 s with a dead seed; now 1.2 s | Justified: the wait is the fix of K272. The old limit stays for live seeds |
 | `failed_write_in_a_closed_gap_is_reverted_whole` | A failed write is reverted | Justified: the guarantees let it take effect. The outcome is still exact |
 | The rollback's tests, `upgrade_on_full_tmpfs_fails_running_proxy.py --start`, the tuning modes | Features that are deleted | Justified. The changelog lists each |
-| The simulator's checkers | The exemptions of [sim.md](sim.md). Besides, P6 for boots stays off for the rest of a run once a revert has opened a collision | Justified by the design and the new faults. The last has no entry, and could end at convergence |
+| The simulator's checkers | The exemptions of [sim.md](sim.md). Besides, P6 for boots stays off for the rest of a run once a revert has opened a collision | Justified by the design and the new faults. The last has no entry, and could end at convergence. [Corrected](sweep.md) |
 
 ## As strict or stricter
 
@@ -46,3 +46,29 @@ The query for an unknown writer had lost its unit test with `successors_tests.rs
 | `lifecycle/tests.rs`, `topology/tests.rs`, `detector/heartbeats/tests.rs` | The setups have the new fields, and remote heartbeats arrive in a packet | The assertions are the same |
 | `first_snapshot_is_stored_in_slices_*` | One dot is seen during the merge, instead of none | Right: it is the writer's record |
 | `bad_input/generator.rs` | It draws other values, so the saved regression seeds give other inputs | Unavoidable |
+
+## Second review
+
+By another model, which wrote none of these. It read them, and ran neither Python script.
+
+| Change | Verdict |
+| --- | --- |
+| K493's script, 1e48e751 | Stricter than in 0.3.0. The cut-off peers hold the outdated state, the old assertions remain, and no fresh route may differ. With `--undrained` the expected drain state is also that of a new server, and stale answers pass, so that case alone proves no recovery. The default case does |
+| a8978f9e, K102 behind a policer | Right. It changes only the mark, from `fixed` to `open`, and keeps the 5 s. The known issues state the violation |
+
+### The causal oracle
+
+`history/` and its checkers were compared with the properties of the exhaustive model of [writer ids](../design/identity.md). No check was found that cannot fail, and
+`planted_forks.rs` fails those of forks. Without a fork the oracle is exact. Its two bounds are sound, and each is used in the right direction. It is weaker than the model here:
+
+| Property of the model | The simulator | Verdict |
+| --- | --- | --- |
+| No lost write, undone stop or version regression, also after a revert | P1's check of the table, P2, P3 and P6 are off for that name until the fleet converges, which a random scenario does only at its end. Then each row must reflect its last write, unless the host has lost its table since the snapshot | **Too wide.** It also exempts keys that neither side of the revert has written. A sweep therefore says little about the routes to a reverted owner before the end |
+| A removal hides nothing that a running process shows, and a new store shows nothing that its source hides | `may_be_hidden` lets any row from before a removal vanish once the name has any fork. Nothing requires a hidden row to stay hidden | **Too wide:** an old backup hides nothing. Only scripted tests check both directions |
+| A sequential write is no conflict | `may_conflict` accepts any row from before a removal after a fork, although only a removal that names no version causes that | Too wide, but it can hide only an unrouted row, and the next write must end it |
+| No route of another boot | Off for good once a name has a clone, since two hosts' boots have no order. The checker of healthy routes still requires it from 20 s after the exit | Acceptable |
+| No route that a known replacement omits | An observer learns of a delete only when its row vanishes. The writing host knows it from the acknowledgment, and P8 compares the others with that host | Acceptable: it is checked late |
+| The join laws, and bounded metadata | Not checked | `replica_tests.rs` has random merges |
+
+The checker of answers judges only rows that the observer holds. P3 and the checker of healthy routes cover missing ones, within their exemptions.
+`check_departure` is stricter than its comment says: convergence erases the outages that should exempt a failed holder. That found [K710](../bugs/identity/k710-one-holder-after-a-fence.md).

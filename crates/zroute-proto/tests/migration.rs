@@ -32,9 +32,7 @@ fn describe_members(node: &Node) -> Vec<String> {
         rows.sort();
         // Version 0 is no change.
         let (change_count, drain) = (member.versions.count_dots() - 1, if member.is_drained { " drained" } else { "" });
-        let death = if member.is_alive { "" } else { " dead" };
-        let mask = if member.is_readable { "" } else { " unreadable" };
-        format!("{}{death}{drain}{mask}, {change_count} changes: {}", member.node, rows.join(", "))
+        format!("{}{drain}, {change_count} changes: {}", member.node, rows.join(", "))
     };
     let mut lines = Vec::from_iter(node.iter_members().map(describe_member));
     lines.sort();
@@ -70,7 +68,7 @@ fn table_of_0_2_0_is_resumed_whole_also_after_an_interrupted_migration() {
     let expected = [
         "n0, 1 changes: own-1 Running Current 0",
         "n1, 2 changes: live-1 Running Current 0, rebooted-1 Running OtherBoot 0",
-        "n2 dead, 5 changes: dead-1 Stopped Current 0, dead-2 Running Current 0",
+        "n2, 5 changes: dead-1 Stopped Current 0, dead-2 Running Current 0",
     ];
     check_interrupted_migrations(TABLE_0_2_0, &expected);
 }
@@ -80,8 +78,8 @@ fn table_of_0_3_0_is_resumed_whole_also_after_an_interrupted_migration() {
     let expected = [
         "n0, 3 changes: own-1 Running Current 0",
         "n1, 2 changes: live-1 Running Current 0, rebooted-1 Running OtherBoot 0",
-        "n2 dead drained, 5 changes: dead-1 Stopped Current 0, dead-2 Running Current 0",
-        "n3 dead, 3 changes: later-1 Running Current 0, lost-1 Stopped Current 0",
+        "n2 drained, 5 changes: dead-1 Stopped Current 0, dead-2 Running Current 0",
+        "n3, 3 changes: later-1 Running Current 0, lost-1 Stopped Current 0",
     ];
     check_interrupted_migrations(TABLE_0_3_0, &expected);
 }
@@ -104,7 +102,7 @@ fn unfinished_load_of_0_3_0_is_rolled_back_to_its_archive() {
     let entry = seal_bytes([&entry[..entry.len() - 11], &[1, 0, 0]].concat());
     table.replace_owner_journal(owner, &entry).unwrap();
     table.commit();
-    let expected = "n3 dead, 2 changes: later-1 Starting Current 0, lost-1 Stopped Current 0";
+    let expected = "n3, 2 changes: later-1 Starting Current 0, lost-1 Stopped Current 0";
     assert_eq!(describe_members(&resume_table(table))[3], expected);
 }
 

@@ -153,9 +153,10 @@ impl FailureDetector {
         self.heartbeats.get_lag(now, index)
     }
 
-    /// Returns whether the last heartbeat of the member `index`, which may be this node, is not overdue.
-    pub(crate) fn has_current_heartbeat(&self, now: Time, index: OwnerIndex) -> bool {
-        self.heartbeats.get_heartbeat_age(now, index).is_some_and(|age| age < OVERDUE_LAG)
+    /// Returns whether the last heartbeat of the member `index`, which may be this node, is not overdue, and
+    /// not from before `min_time`.
+    pub(crate) fn has_current_heartbeat(&self, now: Time, index: OwnerIndex, min_time: Time) -> bool {
+        self.heartbeats.get_heartbeat_age(now, index).is_some_and(|age| age < OVERDUE_LAG && min_time + age <= now)
     }
 
     pub(crate) fn get_dead_time(&self, now: Time, index: OwnerIndex) -> Option<Duration> {

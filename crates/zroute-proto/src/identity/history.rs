@@ -12,7 +12,7 @@ use super::control::ControlChange;
 use super::deletes::{Deletes, KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 use super::dots::{Dot, DotRange, DotSet, WriterId, deserialize_seen_dots};
 use super::legacy::LegacyState;
-use super::lineage::{Lineage, WriterRecord};
+use super::lineage::{Fork, Lineage, WriterRecord};
 use super::removal::Removal;
 use super::settings::{SettingEntry, SettingKey, Settings};
 use crate::data::label::is_label;
@@ -76,6 +76,8 @@ struct Exceptions {
     expected: DotSet,
     /// The dots whose rows a forgotten delete of a concurrent history may have ended.
     possibly_deleted: DotSet,
+    /// The same for repeats of another writer's rows, which do not supersede a delete in a gap of their writer's base.
+    possibly_deleted_repeats: DotSet,
 }
 
 /// What has changed in a [`History`], until its replica has followed.
@@ -330,16 +332,16 @@ impl History {
     }
 
     /// Iterates over pairs of a writer's `forgotten` and dots that it makes possibly deleted: the writer did not know
-    /// them, and their own writer did not know all of its forgotten deletes.
-    fn iter_possible_deletes(&self) -> impl Iterator<Item = (Dot, DotSet)> {
-        self.lineage.iter_forks().flat_map(|(record, lacking)| {
+    /// them, and their own writer does not supersede all of its forgotten deletes, which are among `get_unsuperseded`.
+    fn iter_possible_deletes(&self, get_unsuperseded: fn(&Fork) -> &DotSet) -> impl Iterator<Item = (Dot, DotSet)> {
+        self.lineage.iter_forks().flat_map(move |(record, fork)| {
             let own = record.id.get_dot(self.deletes.get_forgotten(record.id));
-            let unknown = lacking.iter_ranges().filter_map(|range| {
+            let unknown = get_unsuperseded(fork).iter_ranges().filter_map(|range| {
                 let forgotten = self.deletes.get_forgotten(range.writer);
                 (range.start.max(1) <= forgotten).then(|| range.writer.get_dot(forgotten))
             });
             let all_dots = record.id.get_dots(record.start..VERSION_LIMIT);
-            let own = (own.version > 0).then(|| (own, lacking.clone()));
+            let own = (own.version > 0).then(|| (own, fork.lacking.clone()));
             own.into_iter().chain(unknown.map(move |forgotten| (forgotten, all_dots.into())))
         })
     }
@@ -348,11 +350,14 @@ impl History {
         if !self.lineage.is_forked() {
             return;
         }
-        let mut dots = DotSet::default();
-        self.iter_possible_deletes().for_each(|(_, added)| dots.insert_all(&added));
+        let (mut writes, mut repeats) = (DotSet::default(), DotSet::default());
+        self.iter_possible_deletes(|fork| &fork.concurrent).for_each(|(_, added)| writes.insert_all(&added));
+        self.iter_possible_deletes(|fork| &fork.lacking).for_each(|(_, added)| repeats.insert_all(&added));
         let rare = self.exceptions.get_or_insert_default();
-        self.changes.has_new_standings |= dots.difference(&rare.possibly_deleted).intersects(&self.seen);
-        rare.possibly_deleted = dots;
+        for (held, dots) in [(&mut rare.possibly_deleted, writes), (&mut rare.possibly_deleted_repeats, repeats)] {
+            self.changes.has_new_standings |= dots.difference(held).intersects(&self.seen);
+            *held = dots;
+        }
     }
 
     /// Returns whether a delete of `id` is after `dot`.
@@ -376,16 +381,19 @@ impl History {
     }
 
     fn may_be_deleted(&self, id: &str, dot: Dot, write_dot: Dot) -> bool {
-        self.exceptions
-            .as_ref()
-            .is_some_and(|rare| [dot, write_dot].into_iter().any(|dot| rare.possibly_deleted.contains(dot)))
+        let may_be_forgotten = |rare: &Exceptions| {
+            let dots =
+                if dot.writer == write_dot.writer { &rare.possibly_deleted } else { &rare.possibly_deleted_repeats };
+            dots.contains(dot) || rare.possibly_deleted.contains(write_dot)
+        };
+        self.exceptions.as_deref().is_some_and(may_be_forgotten)
             || self.deletes.find_tombstones(id, 0).iter().any(|delete| !self.lineage.is_before(*delete, write_dot))
     }
 
     /// Returns the highest version of a delete that may have ended a row of `id` which some node has shown. `dots` are
     /// the key's entries.
     pub(crate) fn find_last_possible_delete(&self, id: &str, dots: &[Dot]) -> u64 {
-        let deletes = Vec::from_iter(self.iter_possible_deletes());
+        let deletes = Vec::from_iter(self.iter_possible_deletes(|fork| &fork.lacking));
         let affects =
             |forgotten: Dot, dot: Dot| deletes.iter().any(|(other, set)| *other == forgotten && set.contains(dot));
         let forgotten = deletes.iter().map(|(forgotten, _)| *forgotten);
@@ -434,7 +442,7 @@ impl History {
     fn is_setting_hidden(&self, dot: Dot) -> bool {
         self.is_hidden(dot)
             || (self.is_hidden(dot.writer.get_dot(0))
-                && self.lineage.iter_forks().any(|(_, lacking)| lacking.contains(dot)))
+                && self.lineage.iter_forks().any(|(_, fork)| fork.lacking.contains(dot)))
     }
 
     /// Returns the removals of the name, if there has been one. They travel in the link map.
@@ -487,7 +495,7 @@ impl History {
     /// Returns a hash of what decides routes besides the rows. Replicas with equal dots nearly always agree on it.
     pub(crate) fn hash_registers(&self) -> u32 {
         let Some(rare) = &self.exceptions else { return 0 };
-        let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.possibly_deleted);
+        let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.possibly_deleted_repeats);
         let is_default = registers.0.is_none() && registers.1.is_empty() && registers.2.is_empty();
         if is_default { 0 } else { xxh3_64(&encode_into(Vec::new(), &registers)) as u32 }
     }

@@ -42,11 +42,11 @@ impl WriterRecord {
 
 /// What a writer did not know of the dots of lower ranks.
 #[derive(Clone, Debug)]
-struct Fork {
+pub(crate) struct Fork {
     /// Those that its base lacks.
-    lacking: DotSet,
+    pub lacking: DotSet,
     /// Those of `lacking` that are not before it either.
-    concurrent: DotSet,
+    pub concurrent: DotSet,
 }
 
 #[derive(Clone, Debug)]
@@ -113,10 +113,10 @@ impl Lineage {
         self.is_forked
     }
 
-    /// Iterates over those writers, each with the dots that its base lacks.
-    pub(crate) fn iter_forks(&self) -> impl Iterator<Item = (&WriterRecord, &DotSet)> {
+    /// Iterates over those writers, each with what it did not know.
+    pub(crate) fn iter_forks(&self) -> impl Iterator<Item = (&WriterRecord, &Fork)> {
         let writers = if self.is_forked { &self.writers[..] } else { &[] };
-        writers.iter().filter_map(|writer| Some((&writer.record, &writer.fork.as_ref()?.lacking)))
+        writers.iter().filter_map(|writer| Some((&writer.record, writer.fork.as_deref()?)))
     }
 
     /// Returns whether `id` has all dots of all other writers in its base.

@@ -8,6 +8,8 @@ pub(crate) mod control;
 pub(crate) mod deletes;
 pub(crate) mod dots;
 pub(crate) mod history;
+#[cfg(test)]
+mod history_tests;
 pub(crate) mod legacy;
 pub(crate) mod lineage;
 pub(crate) mod removal;

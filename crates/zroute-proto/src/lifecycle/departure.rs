@@ -17,6 +17,8 @@ use crate::wire::{Head, Phase};
 const ROUND_INTERVAL: Duration = millis(200);
 /// The process exits after this much run time without a request for its own rows. Its next start offers them again.
 const PROGRESS_TIMEOUT: Duration = millis(10_000);
+/// A process that has lost its name waits this long for a second holder, so that the loss of one loses no write.
+const SECOND_HOLDER_TIMEOUT: Duration = millis(2000);
 
 /// Why a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub(crate) enum DepartureCause {
 enum Progress {
     /// The value is the run time of the departure's start, or of the last request for its own rows.
     Offering(Duration),
+    /// One peer has the dots. The value is the run time at which it confirmed them.
+    AwaitingSecondHolder(Duration),
     /// No dot needs a further holder.
     Complete,
     /// The exit is reported.
@@ -46,6 +50,8 @@ pub(crate) struct Departure {
     /// The number of peers that must have the node's dots, and those that have them.
     required_count: usize,
     holders: BTreeSet<NodeId>,
+    /// A peer has lacked dots, so flooding has not delivered them.
+    has_offered: bool,
     /// What the node held of the other owners when it began to depart. A departing process may be their last holder too.
     other_dots: BTreeMap<NodeId, DotSet>,
     next_round_at: Time,
@@ -56,7 +62,12 @@ impl Departure {
         let progress = if required_count > 0 { Progress::Offering(cx.get_run_time()) } else { Progress::Complete };
         let others = cx.replicas.iter().filter(|member| member.id != cx.env.id && member.can_serve());
         let other_dots = others.map(|member| (member.id, member.replica.get_seen().clone())).collect();
-        Self { cause, progress, required_count, holders: BTreeSet::new(), other_dots, next_round_at: Time::ZERO }
+        let (holders, next_round_at) = (BTreeSet::new(), Time::ZERO);
+        Self { cause, progress, required_count, holders, has_offered: false, other_dots, next_round_at }
+    }
+
+    fn is_offering(&self) -> bool {
+        matches!(self.progress, Progress::Offering(_) | Progress::AwaitingSecondHolder(_))
     }
 
     pub(crate) fn is_leave(&self) -> bool {
@@ -65,7 +76,7 @@ impl Departure {
 
     /// Returns whether the node compares with its neighbors now.
     pub(crate) fn take_due_round(&mut self, now: Time) -> bool {
-        let is_due = now >= self.next_round_at && matches!(self.progress, Progress::Offering(_));
+        let is_due = now >= self.next_round_at && self.is_offering();
         if is_due {
             self.next_round_at = now + ROUND_INTERVAL;
         }
@@ -86,8 +97,9 @@ impl Departure {
         peer: NodeId,
         heads: &[Head],
         phase: Phase,
+        run_time: Duration,
     ) -> Vec<(NodeId, DotSet)> {
-        if !matches!(self.progress, Progress::Offering(_)) {
+        if !self.is_offering() {
             return Vec::new();
         }
         let no_dots = DotSet::default();
@@ -108,8 +120,19 @@ impl Departure {
         let mut offers = Vec::from_iter(heads.iter().filter_map(find_lacking));
         offers.extend((!held.is_superset(&committed)).then_some((own_id, committed)));
         self.holders.extend(offers.is_empty().then_some(peer));
+        self.has_offered |= !offers.is_empty();
         if self.holders.len() >= self.required_count {
-            self.progress = Progress::Complete;
+            let needs_second_holder = self.holders.len() == 1
+                && match self.cause {
+                    DepartureCause::Fenced(_) => true,
+                    DepartureCause::Refused(_) => self.has_offered,
+                    DepartureCause::Leave => false,
+                };
+            self.progress = match self.progress {
+                Progress::Offering(_) if needs_second_holder => Progress::AwaitingSecondHolder(run_time),
+                progress if needs_second_holder => progress,
+                _ => Progress::Complete,
+            };
         }
         offers
     }
@@ -119,7 +142,8 @@ impl Departure {
         let is_confirmed = match self.progress {
             Progress::Complete => true,
             Progress::Offering(requested_at) if run_time >= requested_at + PROGRESS_TIMEOUT => false,
-            Progress::Offering(_) | Progress::Ended => return None,
+            Progress::AwaitingSecondHolder(since) if run_time >= since + SECOND_HOLDER_TIMEOUT => true,
+            Progress::Offering(_) | Progress::AwaitingSecondHolder(_) | Progress::Ended => return None,
         };
         self.progress = Progress::Ended;
         let (DepartureCause::Fenced(address) | DepartureCause::Refused(address)) = self.cause else {

@@ -76,7 +76,7 @@ fn name_that_stays_alive_at_another_address_fences_the_node() {
                 namesake.detector.record_own_heartbeat(cx.env.now, Default::default());
             }
             let answered_at = cx.env.now + millis(age_ms.unwrap_or(0));
-            if namesake.detector.has_current_heartbeat(answered_at, namesake.env.own_index) {
+            if namesake.detector.has_current_heartbeat(answered_at, namesake.env.own_index, cx.env.now) {
                 lifecycle.observe_running_namesake(cx);
             }
             assert_eq!(matches!(lifecycle.check_name(cx), Some(LifecycleEvent::Fenced(_))), expected);

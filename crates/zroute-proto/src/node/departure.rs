@@ -112,7 +112,7 @@ impl Node {
 
     /// Offers a neighbor the rows that its `differences` show it to lack.
     pub(super) fn offer_rows(&mut self, connection: ConnectionId, differences: &Differences) {
-        let id = self.env.id;
+        let (id, run_time) = (self.env.id, self.get_run_time());
         let committed = self.with_writer(|writer, cx| writer.get_committed_coverage(cx));
         let Some(peer) = self.links.get(connection).and_then(|link| link.peer) else { return };
         let (Some(departure), Some(heads)) = (self.lifecycle.get_departure_mut(), &differences.heads) else { return };
@@ -123,7 +123,7 @@ impl Node {
         if departure.is_leave() && !differences.entries.iter().any(has_removal) {
             return self.links.send_message(connection, Channel::Control, &Message::Entries(vec![entry]));
         }
-        let mut offers = departure.compare_heads((id, committed), peer.id, heads, differences.phase);
+        let mut offers = departure.compare_heads((id, committed), peer.id, heads, differences.phase, run_time);
         if offers.iter().any(|(owner, _)| *owner == id) {
             self.replicas.share_own_rows(&self.env);
         }

@@ -74,6 +74,20 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Liveness, due_at);
     }
 
+    /// Hides a confirmed owner if a writer that has just been added shows a reboot whose link record has not arrived.
+    pub(super) fn observe_new_writers(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.follow_pending_boot(env, index);
+        let member = &self.members[index];
+        let (history, lineage) = (&member.replica.history, member.replica.history.get_lineage());
+        if index != env.own_index
+            && member.confirmation == Confirmation::Confirmed
+            && lineage.is_after_all_others(lineage.get_last_writer())
+            && member.is_record_outdated(history.get_live_boot_id())
+        {
+            self.require_confirmation(env, index, env.now);
+        }
+    }
+
     /// Makes the link record's boot the live one, unless the owner may still supersede that record. Returns when to try
     /// again. The rows are then hidden until a process of that boot has confirmed the replica.
     pub(crate) fn follow_pending_boot(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
@@ -91,5 +105,30 @@ impl ReplicaStore {
         self.update_visibility(env, index);
         self.publish_history(env, index);
         NEVER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zroute_table::OwnerVisibility;
+
+    use crate::fixture::{BOOT_ID, Fixture, START, WRITER, create_coverage, create_head, create_writer_record};
+    use crate::identity::dots::WriterId;
+    use crate::identity::lineage::WriterRecord;
+
+    #[test]
+    fn writer_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives() {
+        for (boot_id, expected) in [(BOOT_ID, OwnerVisibility::Routable), (BOOT_ID + 1, OwnerVisibility::Hidden)] {
+            let mut fixture = Fixture::new();
+            let index = fixture.add_peer();
+            let Fixture { env, replicas, .. } = &mut fixture;
+            replicas.mark_alive(env, index, START);
+            replicas.accept_head(env, index, create_head(0));
+            let (id, parent, added) = (WriterId(8), Some(WRITER), create_coverage(0));
+            let record = WriterRecord { id, start: 2000, boot_id, parent, added, ..create_writer_record() };
+            replicas.add_writers(env, index, &[record]);
+            let visibility = replicas[index].visibility;
+            assert_eq!((visibility.routes, visibility.may_lack_rows), (expected, boot_id != BOOT_ID));
+        }
     }
 }

@@ -252,8 +252,10 @@ impl Synchronizer {
                 .map(OwnerState::to_head)
                 .collect()
         });
-        let is_name_running =
-            predecessor.is_some_and(|member| cx.detector.has_current_heartbeat(cx.env.now, member.index));
+        // This host may have been suspended before the link opened, so an earlier heartbeat can have any age.
+        let is_name_running = predecessor
+            .zip(cx.links.get(connection))
+            .is_some_and(|(member, link)| cx.detector.has_current_heartbeat(cx.env.now, member.index, link.opened_at));
         let differences =
             Differences { phase: cx.state.get_map_phase(), entries, entry_stamps, heads, is_name_running };
         cx.links.send_message(connection, Channel::Control, &Message::Differences(differences));

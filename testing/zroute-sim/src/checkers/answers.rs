@@ -33,7 +33,8 @@ impl Checker for AnswerChecker {
         let is_running = |(key, row): (usize, ObservedRow)| {
             let is_of_current_boot = |host| {
                 // The write that repeats a row after a reboot may be in transit, unless the observer shows its version.
-                let has_arrived = evidence.get_view(host, owner).get_row(key).is_none_or(|own| own.version <= row.version);
+                let has_arrived =
+                    evidence.get_view(host, owner).get_row(key).is_none_or(|own| own.version <= row.version);
                 let time = if has_arrived { evidence.now } else { evidence.now - MAX_TRANSIT_TIME };
                 evidence.is_of_current_boot(host, key, row.revision, time)
             };

@@ -36,7 +36,11 @@ impl HealthyRouteChecker {
     }
 
     fn check_pair(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
-        if self.is_masked_for_stop(evidence, observer, owner) { Ok(()) } else { check_routes(evidence, observer, owner) }
+        if self.is_masked_for_stop(evidence, observer, owner) {
+            Ok(())
+        } else {
+            check_routes(evidence, observer, owner)
+        }
     }
 }
 
@@ -81,8 +85,7 @@ fn may_be_masked(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> 
     let is_undisturbed =
         evidence.health.is_undisturbed_since(start) && evidence.health.hosts[owner].slow_repair_time <= start;
     let unmute_start = if is_undisturbed { evidence.now - UNMUTE_LIMIT } else { start };
-    history.load_end > start
-        || evidence.was_muted_since(observer, owner, unmute_start)
+    history.load_end > start || evidence.was_muted_since(observer, owner, unmute_start)
 }
 
 fn check_routes(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
@@ -140,7 +143,9 @@ impl Checker for HealthyRouteChecker {
 
     fn check_periodically(&mut self, evidence: &Evidence) -> CheckResult {
         let hosts = 0..evidence.views.len();
-        hosts.clone().try_for_each(|observer| hosts.clone().try_for_each(|owner| self.check_pair(evidence, observer, owner)))
+        hosts
+            .clone()
+            .try_for_each(|observer| hosts.clone().try_for_each(|owner| self.check_pair(evidence, observer, owner)))
     }
 }
 

@@ -44,7 +44,8 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
     let changes = &evidence.owners[owner].writes[write].changes;
     let is_shown = |observer: HostIndex, key, revision| {
         // A resumed table unmasks no owner until it is first fresh, but must hold the row.
-        let is_held = || history.is_revision_reflected(key, evidence.get_view(observer, owner).get_revision(key), revision);
+        let is_held =
+            || history.is_revision_reflected(key, evidence.get_view(observer, owner).get_revision(key), revision);
         evidence.is_revision_visible(observer, owner, key, revision)
             || evidence.views[observer].last_renewal_time.is_zero() && is_held()
     };

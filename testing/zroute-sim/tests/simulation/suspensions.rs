@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zroute_sim::{Action, HostIndex, Simulation, Violation};
+use zroute_sim::{Action, DiskState, HostIndex, Simulation, Violation};
 
 use crate::support::{
     INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_no_flaps, list_ranked_hosts, run_scenario, seconds,
@@ -113,4 +113,19 @@ fn suspension_of_four_seconds_changes_no_route() -> TestResult {
         })?;
     }
     Ok(())
+}
+
+/// By its own clock, the resumed host has a recent heartbeat of the process that the reboot has ended.
+#[test]
+fn resumed_host_does_not_refuse_the_start_of_a_rebooted_server() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        simulation.apply_action(Action::Suspend(2))?;
+        simulation.apply_action(Action::Reboot(1))?;
+        simulation.apply_action(Action::Start(1, DiskState::Current))?;
+        simulation.schedule(seconds(5.0), Action::Kill(0));
+        simulation.schedule(seconds(12.5), Action::Resume(2));
+        simulation.run_for(seconds(40.0))?;
+        assert!(simulation.is_fresh(1));
+        Ok(())
+    })
 }

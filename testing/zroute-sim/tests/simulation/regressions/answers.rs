@@ -1,6 +1,7 @@
 //! Tables that counted as complete while they lacked an owner's rows. The Answers checker judges every view.
 
-use zroute_sim::{Action, DiskState, FleetOptions, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, Promise, Simulation, Topology};
+use zroute_table::OwnerVisibility;
 
 use crate::support::{Scenario, TestResult, run_scenario, seconds};
 
@@ -60,4 +61,26 @@ fn isolated_node_verifies_no_death_in_the_grace_period_after_a_pause() -> TestRe
         assert_eq!(simulation.get_routed_keys(0, 2), []);
         Ok(())
     })
+}
+
+/// The other region cannot know of a write before it arrives. From then on the checker requires its route.
+#[test]
+fn first_write_after_a_reboot_counts_from_its_arrival() {
+    let run = |hides_owner| {
+        run_scenario(&[("icn", 2), ("eze", 2)], |simulation| {
+            simulation.apply_action(Action::Reboot(3))?;
+            simulation.run_for(seconds(15.0))?;
+            simulation.apply_action(Action::Start(3, DiskState::Current))?;
+            simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(3))?;
+            simulation.commit_write(3, ClientWrite::Repeat(vec![0]))?;
+            simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(3, &[0]))?;
+            if hides_owner {
+                let index = simulation.find_member(0, 3).unwrap().index;
+                simulation.get_node_mut(0).unwrap().table_mut().set_owner_visibility(index, OwnerVisibility::Hidden);
+            }
+            simulation.run_for(seconds(0.5))
+        })
+    };
+    run(false).unwrap();
+    assert_eq!(run(true).expect_err("no checker has failed").promise, Promise::Answers);
 }

@@ -195,3 +195,34 @@ fn fenced_process_passes_on_the_changes_of_other_owners() -> TestResult {
     }
     Ok(())
 }
+
+/// The first holder is in another region than the owner, so it passes the write on only by anti-entropy.
+#[test]
+fn fenced_process_offers_its_write_to_a_second_holder() -> TestResult {
+    const FIRST_HOLDER: HostIndex = 0;
+    (0..8).try_for_each(|seed| {
+        let simulation = &mut Simulation::new(&FleetOptions::new(seed, Topology::new(&[("jnb", 1), ("mia", 4)])));
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.apply_action(Action::Pause(ORIGINAL))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.clone_host(ORIGINAL, CLONE);
+        simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(CLONE))?;
+        simulation.cut_paths(0, &[CLONE], &[FIRST_HOLDER])?;
+        simulation.cut_paths(1, &[CLONE], &[1, 2, 3])?;
+        simulation.start_instance(CLONE, 2)?;
+        simulation.apply_action(Action::Resume(ORIGINAL))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation
+            .wait_until(seconds(30.0), |simulation| simulation.get_held_keys(FIRST_HOLDER, ORIGINAL).contains(&2))?;
+        simulation.cut_paths(2, &[FIRST_HOLDER], &[1, 2, 3])?;
+        simulation.wait_until(seconds(5.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
+        simulation.schedule(seconds(0.8), Action::RemoveLinkFault(1));
+        simulation.wait_until(seconds(5.0), |simulation| simulation.get_node(CLONE).is_none())?;
+        simulation.restart_agent(FIRST_HOLDER, DiskState::Empty)?;
+        simulation.heal_paths(2)?;
+        assert_eq!(simulation.get_held_keys(2, ORIGINAL), [0, 1, 2], "seed {seed}");
+        Ok(())
+    })
+}

@@ -226,12 +226,14 @@ mod tests {
 
     /// Format 1 does not record which versions were deletes, so a concurrent row must be a conflict with any of them.
     #[test]
-    fn every_version_of_a_table_of_0_2_0_may_be_a_forgotten_delete() {
+    fn table_of_0_2_0_keeps_its_deaths_and_every_version_may_be_a_forgotten_delete() {
         let content = include_bytes!("../../../../../../tests/support/table-0.2.0");
         let mut table = Writer::reopen_anonymous_copy(content).unwrap();
         migrate_saved_state(&mut table).unwrap();
         assert_eq!(table.iter_owners().count(), 3);
         for owner in table.iter_owners() {
+            let state = decode_state::<SavedOwner>(table.get_owner_state(owner.index)).unwrap();
+            assert_eq!((state.death.is_some(), state.is_monotonic), (owner.node == "n2", true), "{}", owner.node);
             let history = SavedReplica::load(&table, owner.index).unwrap().0.history;
             let bounds = Vec::from_iter(history.deletes.iter().map(|deletes| (deletes.writer, deletes.forgotten + 1)));
             assert_eq!(bounds, [(WriterId::LEGACY, history.described.get_version_end())], "{}", owner.node);
