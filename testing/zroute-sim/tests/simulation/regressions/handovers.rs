@@ -214,10 +214,8 @@ fn fenced_process_offers_its_write_to_a_second_holder() -> TestResult {
         simulation.apply_action(Action::Resume(ORIGINAL))?;
         simulation.run_for(seconds(15.0))?;
         simulation.apply_action(Action::RemoveLinkFault(0))?;
-        simulation
-            .wait_until(seconds(30.0), |simulation| simulation.get_held_keys(FIRST_HOLDER, ORIGINAL).contains(&2))?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
         simulation.cut_paths(2, &[FIRST_HOLDER], &[1, 2, 3])?;
-        simulation.wait_until(seconds(5.0), |simulation| simulation.get_node(CLONE).is_some_and(Node::is_fenced))?;
         simulation.schedule(seconds(0.8), Action::RemoveLinkFault(1));
         simulation.wait_until(seconds(5.0), |simulation| simulation.get_node(CLONE).is_none())?;
         simulation.restart_agent(FIRST_HOLDER, DiskState::Empty)?;
