@@ -236,6 +236,7 @@ impl ReplicaStore {
         if member.replica.history.insert_writers(&snapshot.history) {
             self.commit_rows(env, index);
             self.observe_new_writers(env, index);
+            self.publish_history(env, index);
             self.release_held_transactions(env, index);
             self.update_visibility(env, index);
         }

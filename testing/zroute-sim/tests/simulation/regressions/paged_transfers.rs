@@ -1,6 +1,6 @@
 //! Transfers in pages that lose messages or race with their owner's writes.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{Scenario, TestResult, run_configured_scenario, seconds};
@@ -78,4 +78,32 @@ fn first_merge_ends_while_its_owner_writes_over_one_page_per_round_trip() {
         })
         .unwrap();
     }
+}
+
+/// The first page brings the record of a writer that the replacement did not know, which calls for new standings.
+#[test]
+fn pages_of_a_lost_history_do_not_mask_their_owner() -> TestResult {
+    let (holder, owner, observer) = (0, 1, 2);
+    (0..4).try_for_each(|seed| {
+        let mut options = FleetOptions::new(seed, Topology::new(&[("bog", 1), ("lhr", 1), ("bom", 1)]));
+        options.page_limits.max_page_bytes = 200;
+        let simulation = &mut Simulation::new(&options);
+        simulation.form_fleet(&[holder, owner])?;
+        simulation.commit_write(owner, ClientWrite::set_state(2..20, State::Running))?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Kill(holder))?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::ForceNextStart(owner))?;
+        simulation.restart_agent(owner, DiskState::Empty)?;
+        simulation.get_config_mut(observer).seeds = vec![simulation.get_config_mut(owner).advertise_address];
+        simulation.apply_action(Action::Start(observer, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        simulation.commit_write(owner, ClientWrite::Replace(vec![(20, State::Running)]))?;
+        simulation.run_until_converged()?;
+        simulation.apply_action(Action::Start(holder, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_conflicting_keys(observer, owner), Vec::from_iter(0..20));
+        assert!(!simulation.get_route_withdrawals().contains(&(observer, owner)), "seed {seed}");
+        Ok(())
+    })
 }
