@@ -17,6 +17,30 @@ went through them after the fixes. An exemption is "argued" if no design avoids 
 | W9 | A recorder started agents before their predecessors had ended | Fixed: it waits for the lock of each data directory |
 | W10 | Untested features | Gap in the audit. The simulator's random scenarios now have mutes and corrected drains, besides replacements and purges |
 
+### After writer ids
+
+Each excuse was compared with docs/guarantees.md of 0.4.0. This replaces W1, W6 and W8.
+
+| Check | Excuse | State |
+| --- | --- | --- |
+| P2 | An acknowledged version may fall if the previous write may be lost | Removed. A writer starts above the Unix time |
+| P1, P2, P6, own writes | A write may be lost unless a holder was healthy for the 10 s before the answer | Narrowed to K13 and K27. A start must have the write when it is ready if a holder was in reach throughout, and otherwise once they have been connected for 10 s. It then stays recovered, whatever happens to the holder. A starved holder counts |
+| The same | A holder that no record shows counts only if the whole network had no fault until the recovery | Narrowed: each node that P3 required to have the write is a holder |
+| P2, P6 | A node without its table may go back to before such a write | Kept as K27 and K13, with the narrower meaning of "may be lost" |
+| Flaps | Any disk loss of the owner in the last 10 s | Narrowed: no peer with a table was in reach during the start, and the observer has lost its table too |
+| Flaps | A restart that took over 4 s to become ready | Narrowed to that node's own table, which is documented as stale. Peers must route to it for 25 s |
+| Flaps, empty answers | Any two faults on the pair of nodes | Removed |
+| Flaps | A node without its table may drop an owner that has ever made a large write | Removed |
+| Flaps | A node may mask an owner over capped links, or after a long pause in which it missed a large write | Kept: its stops arrive too late. It is no longer counted as a limit, and capped links now suffice without a restart |
+| Flaps | A silence of over 4 s, a cut between the two, a reboot, a full table | Kept. Each is documented |
+| P3 | An owner need not be routed from a disk loss until its rows are written again | Narrowed to starts without any holder in reach |
+| Empty answers, health | A probe or its verdict may be lost with the owner's disk and table | Narrowed in the same way |
+| Empty answers | A marked NXDOMAIN | Kept as K69 |
+| P1, P2, own writes, reboots | None: a conflict would have been a violation | New, since conflicts are documented. An unrouted row may show either history if a node with a table was out of reach during the start, and the row was last written before that node's return. Its version must not fall. Gap: listings do not name the verdict, so the audit does not require a conflict |
+| P3, P4, availability | W2 to W5 | Unchanged. They do not depend on identity |
+
+`disk_losses.rs` plants a violation for the removed and narrowed ones. One existing test changed: `paused_node_may_drop_a_large_owner_only_if_it_can_have_missed_the_large_write` expects no finding instead of a limit in its documented case.
+
 ## Simulator
 
 | | Exemption | State |

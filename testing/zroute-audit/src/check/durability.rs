@@ -53,7 +53,8 @@ fn check_row(
     let newer = run.writes.list_row_writes(key, shown_stamp + 1).filter(|write| write.is_acknowledged_by(start));
     let Some(lost) = newer.min_by_key(|write| may_be_lost(write)) else { return };
     let description = format!("the owner lists {} as {row:?} after {}", run.format_row(key), lost.describe());
-    report.add_finding(Severity::select(may_be_lost(lost)), Promise::Durability, end, description);
+    let is_conflict = row.is_some_and(|row| !row.is_routable) && run.may_conflict(key, start);
+    report.add_finding(Severity::select(is_conflict || may_be_lost(lost)), Promise::Durability, end, description);
 }
 
 /// Requires that a running row is routable exactly if it was written since the host's last reboot.
@@ -65,6 +66,7 @@ fn check_routability(run: &Run, report: &mut Report, key: RowKey, row: &ListedRo
     if run.model.get_state(key, row.stamp) == Some(State::Running) && row.is_routable == is_before_reboot {
         let expected = if is_before_reboot { "unroutable since its host's reboot" } else { "routable" };
         let description = format!("the owner lists {} as {row:?}; expected {expected}", run.format_row(key));
-        report.add_violation(Promise::Reboots, end, description);
+        let is_conflict = !row.is_routable && run.may_conflict(key, start);
+        report.add_finding(Severity::select(is_conflict), Promise::Reboots, end, description);
     }
 }

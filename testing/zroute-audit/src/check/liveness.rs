@@ -3,7 +3,7 @@
 use super::Run;
 use super::intervals::Intervals;
 use super::propagation::BOUND_FOR_ALL;
-use super::report::{Promise, Report, Severity};
+use super::report::{Promise, Report};
 use super::timeline::NEVER;
 use super::writes::{RECOVERY_TIME, Write};
 use crate::history::Event;
@@ -12,7 +12,9 @@ use crate::plan::{MILLISECOND, SECOND, Time, format_time};
 const DEATH_BOUND: Time = 15 * SECOND;
 /// The longest pause or restart that must not change routes.
 pub(super) const TOLERATED_SILENCE: Time = 4 * SECOND;
-const LARGE_OWNER_ROWS: usize = 50_000;
+const LARGE_WRITE_ROWS: usize = 50_000;
+/// Peers route to an owner for this long while its start waits for a quorum. Its own table is stale much earlier.
+const TOLERATED_START: Time = 25 * SECOND;
 /// A table is stale 5 s after its agent stopped. The rest allows for the interval of the polls and their scheduling.
 const STALENESS_BOUND: Time = 5 * SECOND + 500 * MILLISECOND;
 
@@ -39,22 +41,17 @@ pub(super) fn check_liveness(run: &Run, report: &mut Report) {
             Event::Freshness(true) => table.fresh.push((time, NEVER)),
             Event::Freshness(false) => {
                 close_interval(&mut table.fresh, time);
-                if let Some(severity) = classify_flap(run, node, node, time, time) {
-                    report.add_finding(
-                        severity,
-                        Promise::NoFlaps,
-                        time,
-                        format!("{} became stale", run.get_name(node)),
-                    );
+                if !is_route_loss_explained(run, node, node, time, time) {
+                    report.add_violation(Promise::NoFlaps, time, format!("{} became stale", run.get_name(node)));
                 }
             }
             Event::Liveness { previous_poll, routable, unroutable } => {
                 routable.iter().for_each(|&owner| table.routable[usize::from(owner)].push((time, NEVER)));
                 for &owner in unroutable {
                     close_interval(&mut table.routable[usize::from(owner)], *previous_poll);
-                    if let Some(severity) = classify_flap(run, node, owner, *previous_poll, time) {
+                    if !is_route_loss_explained(run, node, owner, *previous_poll, time) {
                         let description = format!("{} stopped routing to {}", run.get_name(node), run.get_name(owner));
-                        report.add_finding(severity, Promise::NoFlaps, time, description);
+                        report.add_violation(Promise::NoFlaps, time, description);
                     }
                 }
             }
@@ -110,49 +107,36 @@ fn check_staleness(run: &Run, report: &mut Report, node: u16, fresh: &Intervals,
     }
 }
 
-/// Returns `None` if a fault explains why `node` stopped routing to `owner` between the two polls.
-fn classify_flap(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Time) -> Option<Severity> {
+/// Returns whether the guarantees permit that `node` stopped routing to `owner` between the two polls.
+fn is_route_loss_explained(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Time) -> bool {
     let start = previous_poll - RECOVERY_TIME;
-    let timeline = run.timeline.get_node(owner);
-    let is_long = |(start, end): (Time, Time)| end - start > TOLERATED_SILENCE;
-    let is_explained = timeline.dead.list_overlapping(start, time).any(is_long)
-        || timeline.disk_losses.iter().chain(&timeline.reboots).any(|event| (start..=time).contains(event))
-        || (node != owner && run.timeline.get_node(node).full_tables.overlaps(start, time))
-        || run.timeline.is_separated(node, owner, start, time);
-    if is_explained {
-        return None;
-    }
-    if timeline.down.list_overlapping(start, time).any(is_long) {
-        // The process was replaced in time, and then took long to become ready.
-        return Some(Severity::Limit);
-    }
-    // After a start or a long pause, a node may answer for the others while one owner's long transfer goes on.
-    let observer = run.timeline.get_node(node);
-    let missed_since = if observer.has_lost_table(observer.find_table_time(previous_poll), time) {
-        Some(0)
-    } else {
-        observer
-            .dead
-            .list_overlapping(previous_poll, time)
-            .find(|&dead| is_long(dead))
-            .map(|dead| dead.0 - BOUND_FOR_ALL)
+    let (timeline, observer) = (run.timeline.get_node(owner), run.timeline.get_node(node));
+    let has_longer = |faults: &Intervals, bound| faults.list_overlapping(start, time).any(|it| it.1 - it.0 > bound);
+    let start_bound = if node == owner { TOLERATED_SILENCE } else { TOLERATED_START };
+    has_longer(&timeline.dead, TOLERATED_SILENCE)
+        || has_longer(&timeline.down, start_bound)
+        || timeline.reboots.iter().any(|reboot| (start..=time).contains(reboot))
+        || run.list_total_losses(owner).any(|loss| {
+            loss <= time
+                && start <= timeline.find_probe_write(loss)
+                && observer.has_lost_table(loss - RECOVERY_TIME, time)
+        })
+        || run.timeline.is_separated(node, owner, start, time)
+        || (node != owner && is_mask_explained(run, node, owner, previous_poll, time))
+}
+
+/// Returns whether the changes of `owner` may not fit on `node`, or its stops may arrive there too late.
+fn is_mask_explained(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Time) -> bool {
+    let (observer, start) = (run.timeline.get_node(node), previous_poll - RECOVERY_TIME);
+    let has_missed_large_write = |(since, until): (Time, Time)| {
+        let is_missed =
+            |write: &&Write| write.owner == owner && write.sent < time && write.finished >= since - BOUND_FOR_ALL;
+        until - since > TOLERATED_SILENCE
+            && run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_WRITE_ROWS)
     };
-    let has_large_write = |since: Time| {
-        let is_missed = |write: &&Write| write.owner == owner && write.sent < time && write.finished >= since;
-        run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_OWNER_ROWS)
-    };
-    if node != owner
-        && missed_since.is_some_and(|since| run.timeline.slow_links.overlaps(start, time) || has_large_write(since))
-    {
-        return Some(Severity::Limit);
-    }
-    // The documentation promises to tolerate each fault alone, and a node that starts masks owners that do not answer.
-    let is_impaired = |node| run.timeline.get_node(node).impaired.overlaps(start, time);
-    let is_lossy = |node| run.timeline.get_node(node).lossy.overlaps(start, time);
-    let is_cut = run.timeline.get_node(node).cut_off.overlaps(start, time);
-    let conditions =
-        [is_impaired(owner), node != owner && is_impaired(node), is_lossy(owner) || is_lossy(node), is_cut];
-    Some(Severity::select(conditions.into_iter().filter(|&holds| holds).count() > 1))
+    observer.full_tables.overlaps(start, time)
+        || run.timeline.slow_links.overlaps(start, time)
+        || observer.dead.list_overlapping(previous_poll, time).any(has_missed_large_write)
 }
 
 /// Requires that `node` has no fresh route to `owner` from 15 s after its death, or after a cut between the two.
@@ -183,12 +167,12 @@ fn check_deaths(run: &Run, report: &mut Report, (node, owner): (u16, u16), route
 /// Requires that `node` routes to `owner` whenever both and the network have been healthy for the bound of P3.
 fn check_return(run: &Run, report: &mut Report, (node, owner): (u16, u16), routed: &Intervals) {
     let timeline = run.timeline.get_node(owner);
-    // After a reboot or a disk loss, the liveness row counts only from its next write.
-    let starts = timeline.reboots.iter().chain(&timeline.disk_losses).chain(&[0]);
+    // After a reboot or the loss of every copy, the liveness row counts only from its next write.
+    let starts = timeline.reboots.iter().copied().chain(run.list_total_losses(owner)).chain([0]);
     let faults = (timeline.impaired.iter().chain(run.timeline.get_node(node).impaired.iter()))
         .chain(run.timeline.get_node(node).full_tables.iter())
         .chain(run.timeline.network_faults.iter().map(|(start, end)| (start, end + RECOVERY_TIME)))
-        .chain(starts.map(|&start| (start, timeline.find_probe_write(start))));
+        .chain(starts.map(|start| (start, timeline.find_probe_write(start))));
     let excluded: Intervals = faults.map(|(start, end)| (start, end + BOUND_FOR_ALL)).chain(routed.iter()).collect();
     if let Some(time) = excluded.find_gap(0, run.plan.get_listing_start(), SECOND) {
         let description = format!("{} has no fresh route to the healthy {}", run.get_name(node), run.get_name(owner));

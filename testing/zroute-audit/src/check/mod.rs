@@ -1,6 +1,7 @@
 //! Checks the merged histories of all hosts against each promise.
 
 mod convergence;
+mod copies;
 mod durability;
 mod intervals;
 mod liveness;

@@ -4,6 +4,7 @@
 use zroute_client::State;
 
 use super::Run;
+use super::propagation::BOUND_FOR_ALL;
 use super::report::{Promise, Report, Severity};
 use super::writes::{RECOVERY_TIME, REPLICATION_TIME};
 use crate::history::{Observation, Presence, Source};
@@ -65,7 +66,15 @@ fn check_own_write(run: &Run, report: &mut Report, observation: &Observation) {
     let Some(write) = missing.min_by_key(|write| run.may_be_lost(write, end)) else { return };
     let (row, answer) = (run.format_row(key), describe_observation(observation));
     let description = format!("the owner shows {row}: {answer}, after {}", write.describe());
-    report.add_finding(Severity::select(run.may_be_lost(write, end)), Promise::OwnWrites, end, description);
+    let is_documented = run.may_be_lost(write, end) || may_be_conflict(run, observation);
+    report.add_finding(Severity::select(is_documented), Promise::OwnWrites, end, description);
+}
+
+/// A conflict is listed with the fields of either history, and is never routed.
+fn may_be_conflict(run: &Run, observation: &Observation) -> bool {
+    let time = if observation.source == Source::Watch { observation.end - BOUND_FOR_ALL } else { observation.start };
+    observation.presence == Presence::Unroutable
+        && [time, observation.end].into_iter().any(|time| run.may_conflict(observation.key, time))
 }
 
 /// Returns the stamp of the write that `observation` shows. An observed delete has the stamp of the row that it removed.
@@ -103,5 +112,7 @@ fn report_regression(run: &Run, report: &mut Report, node: u16, earlier: &Observ
     let (name, row) = (run.get_name(node), run.format_row(later.key));
     let description =
         format!("{name} shows {row}: {}, after {}", describe_observation(later), describe_observation(earlier));
-    report.add_finding(Severity::select(is_documented(run, node, earlier, later)), promise, later.end, description);
+    let is_conflict = later.version >= earlier.version && may_be_conflict(run, later);
+    let severity = Severity::select(is_conflict || is_documented(run, node, earlier, later));
+    report.add_finding(severity, promise, later.end, description);
 }

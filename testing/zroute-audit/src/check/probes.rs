@@ -81,16 +81,15 @@ pub(super) fn check_probes(run: &Run, report: &mut Report) {
 /// Returns the times at which `node` may rightly believe that the instance does not run.
 fn find_absences(run: &Run, (probe, owner, node): (Probe, u16, u16)) -> Intervals {
     let (timeline, observer) = (run.timeline.get_node(owner), run.timeline.get_node(node));
-    let find_readiness = |time| timeline.down.list_overlapping(time, time).last().map_or(time, |down| down.1);
     let deaths = timeline.dead.iter().filter(|(start, end)| end - start > TOLERATED_SILENCE);
     // A row is lost with the owner's copies only for a node that has lost its own.
-    let is_shared = |&&loss: &&Time| observer.has_lost_table(loss - RECOVERY_TIME, timeline.find_probe_write(loss));
-    let resets = timeline.reboots.iter().chain(timeline.copy_losses.iter().filter(is_shared)).chain(&[0]);
+    let is_shared = |&loss: &Time| observer.has_lost_table(loss - RECOVERY_TIME, timeline.find_probe_write(loss));
+    let resets = timeline.reboots.iter().copied().chain(run.list_total_losses(owner).filter(is_shared)).chain([0]);
     let cuts = run.timeline.cuts.iter().filter(|cut| cut.separates(node, owner) && cut.isolated_node != Some(node));
     let failures = timeline.instance_failures.iter().filter(|_| probe != Probe::Plain);
     let delay = RECOVERY_TIME + if probe == Probe::Plain { 0 } else { HEALTH_RECOVERY_TIME };
-    let mut absences: Intervals = (deaths.map(|(start, end)| (start, find_readiness(end))))
-        .chain(resets.map(|&start| (start, timeline.find_probe_write(start))))
+    let mut absences: Intervals = (deaths.map(|(start, end)| (start, timeline.find_ready_time(end))))
+        .chain(resets.map(|start| (start, timeline.find_probe_write(start))))
         .chain(cuts.map(|cut| (cut.start, cut.end)))
         .chain(failures)
         .map(|(start, end)| (start - CLOCK_ERROR, end + delay))
@@ -115,22 +114,17 @@ fn find_absences(run: &Run, (probe, owner, node): (Probe, u16, u16)) -> Interval
 fn check_empty_answers(run: &Run, report: &mut Report, (probe, owner, node): (Probe, u16, u16), periods: &[Period]) {
     report.add_cases(Promise::EmptyAnswers, periods.len() as u64);
     let absences = find_absences(run, (probe, owner, node));
-    let (timeline, observer) = (run.timeline.get_node(owner), run.timeline.get_node(node));
     let is_stale_nxdomain = |period: &Period| period.answer == Answer::Stale && period.source == Source::Dns;
     for period in periods.iter().filter(|period| period.answer == Answer::FreshEmpty || is_stale_nxdomain(period)) {
         let end = period.end.min(run.plan.get_listing_start());
         let Some(time) = absences.find_gap(period.start, end + 1, 1) else { continue };
-        // A short silence is tolerated alone. It can look like a death together with loss or the observer's own.
-        let is_recent = |faults: &Intervals| faults.overlaps(time - RECOVERY_TIME, time);
-        let is_combined = is_recent(&timeline.impaired)
-            && (is_recent(&timeline.lossy) || is_recent(&observer.lossy) || is_recent(&observer.starved));
         let (name, owner_name, source) = (run.get_name(node), run.get_name(owner), period.source);
         let (start, end) = (format_time(period.start), format_time(end));
         let is_stale = is_stale_nxdomain(period);
         let answer = if is_stale { "stale NXDOMAIN" } else { "fresh empty answer" };
         let description =
             format!("{name} has a {answer} for the {probe:?} row of {owner_name} ({source:?}, {start} to {end})");
-        report.add_finding(Severity::select(is_combined || is_stale), Promise::EmptyAnswers, time, description);
+        report.add_finding(Severity::select(is_stale), Promise::EmptyAnswers, time, description);
     }
 }
 
@@ -154,8 +148,7 @@ fn check_failure(
     if !is_healthy(owner) || fleet_faults.into_iter().any(is_recent) {
         return;
     }
-    let end =
-        timeline.copy_losses.iter().filter(|&&loss| loss > start).fold(end - CLOCK_ERROR, |end, &loss| end.min(loss));
+    let end = run.list_total_losses(owner).filter(|&loss| loss > start).fold(end - CLOCK_ERROR, Time::min);
     let find_delay = |node: u16| {
         let routes =
             node_periods[usize::from(node)].iter().filter(|it| it.answer == Answer::FreshRoute && it.start < end);

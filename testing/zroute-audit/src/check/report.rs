@@ -61,7 +61,7 @@ pub(crate) enum Severity {
     Violation,
     /// A time bound did not hold while the host lacked CPU time, so the cause is unknown.
     Inconclusive,
-    /// The check did not hold where nothing is promised: every copy of a write was lost, or several faults coincided.
+    /// The check did not hold in a case that docs/guarantees.md lists as a limit or a conflict.
     Limit,
 }
 

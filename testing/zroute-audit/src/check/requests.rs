@@ -124,9 +124,8 @@ fn check_writes(run: &Run, report: &mut Report) {
                 if let Some((last_version, last_write)) = last_versions.insert(write.owner, (version, write))
                     && version < last_version
                 {
-                    let severity = Severity::select(run.may_be_lost(last_write, write.finished));
                     let description = format!("{}, after {}", describe(), last_write.describe());
-                    report.add_finding(severity, Promise::Monotonicity, write.finished, description);
+                    report.add_violation(Promise::Monotonicity, write.finished, description);
                 }
             }
             Outcome::Refused { .. } => refused_count += 1,

@@ -26,8 +26,6 @@ pub(super) struct NodeTimeline {
     pub terminations: Intervals,
     /// A host that runs a part of the node's region had almost no idle CPU time.
     pub saturated: Intervals,
-    /// The starts with an old, empty or corrupt disk.
-    pub disk_losses: Vec<Time>,
     /// The starts without the previous table.
     pub table_losses: Vec<Time>,
     /// The starts at which neither the disk nor the table had the node's latest rows.
@@ -47,6 +45,11 @@ impl NodeTimeline {
     /// from the previous table, even if that has been deleted.
     pub(super) fn find_table_time(&self, time: Time) -> Time {
         self.down.list_overlapping(time, time).next().map_or(time, |down| down.0)
+    }
+
+    /// Returns the end of the restart that covers `time`, or else `time`.
+    pub(super) fn find_ready_time(&self, time: Time) -> Time {
+        self.down.list_overlapping(time, time).last().map_or(time, |down| down.1)
     }
 
     /// Returns the first time after `start` at which the liveness row and the probes were written.
@@ -155,7 +158,6 @@ fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], satu
         cut_off: select_faults(|kind| matches!(kind, FaultKind::Cut(_))),
         disk_faults: select_faults(|kind| matches!(kind, FaultKind::SlowDisk | FaultKind::FullDisk)),
         terminations: select_faults(|kind| kind == FaultKind::Terminate),
-        disk_losses: select_times(|event| matches!(event, Event::Started { disk, .. } if *disk != Disk::Current)),
         table_losses: select_times(|event| matches!(event, Event::Started { table: Table::Deleted, .. })),
         copy_losses: find_copy_losses(records),
         full_tables: select_faults(|kind| kind == FaultKind::FullTable),

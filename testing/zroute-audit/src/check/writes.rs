@@ -1,9 +1,8 @@
-//! The writes that clients sent, by row, and the conditions in which one may be lost.
+//! The writes that clients sent, by row.
 
 use foldhash::HashMap;
 
 use super::Run;
-use super::intervals::Intervals;
 use super::timeline::NEVER;
 use crate::history::{Event, Outcome, Record};
 use crate::plan::{SECOND, Time, format_time};
@@ -93,48 +92,5 @@ impl Run<'_> {
     pub(super) fn find_delete(&self, key: RowKey, first_stamp: Stamp, time: Time) -> Option<&Write> {
         let mut writes = self.writes.list_row_writes(key, first_stamp).rev();
         writes.find(|write| write.sent <= time && self.model.get_state(key, write.stamp).is_none())
-    }
-
-    /// Returns whether no node that the owner can reach at `time` need hold `write`. That needs the loss of the owner's
-    /// disk and table after the write, and that no node known to hold the write is up and connected with its table.
-    /// Besides, the write may not have left the owner, or all tables were lost before it had recovered.
-    pub(super) fn may_be_lost(&self, write: &Write, time: Time) -> bool {
-        let mut losses = self.timeline.get_node(write.owner).copy_losses.iter();
-        losses.any(|&loss| write.sent < loss && loss <= time && self.may_be_lost_at(write, loss, time))
-    }
-
-    fn may_be_lost_at(&self, write: &Write, loss: Time, time: Time) -> bool {
-        let owner = self.timeline.get_node(write.owner);
-        let recovery_start = loss.max(time - RECOVERY_TIME);
-        let mut holders = self.holders.get(&(write.owner, write.stamp)).into_iter().flatten();
-        let is_available = |&(node, since): &(u16, Time)| {
-            let holder = self.timeline.get_node(node);
-            since < recovery_start
-                && !holder.has_lost_table(holder.find_table_time(since), time)
-                && !holder.impaired.overlaps(recovery_start, time)
-                && !self.timeline.is_separated(node, write.owner, recovery_start - RECOVERY_TIME, time)
-        };
-        if holders.any(is_available) {
-            return false;
-        }
-        let network_faults = owner.cut_off.iter().chain(owner.lossy.iter());
-        let unreachable: Intervals =
-            owner.impaired.iter().chain(network_faults.map(|(start, end)| (start, end + RECOVERY_TIME))).collect();
-        unreachable.find_gap(write.finished, loss, REPLICATION_TIME).is_none()
-            || self.timeline.are_all_tables_lost(write.sent.max(loss - RECOVERY_TIME), loss + RECOVERY_TIME)
-                && !self.has_copy_during_recovery(write, loss)
-    }
-
-    /// Returns whether another node and the network had no fault from before `write` until the start at `loss` was
-    /// ready, and the owner's disk could store what it recovered.
-    fn has_copy_during_recovery(&self, write: &Write, loss: Time) -> bool {
-        let owner = self.timeline.get_node(write.owner);
-        let ready_time = owner.down.list_overlapping(loss, loss).last().map_or(NEVER, |down| down.1);
-        let is_absent = |faults: &Intervals| !faults.overlaps(write.sent - RECOVERY_TIME, ready_time);
-        let mut nodes = self.list_nodes().map(|node| self.timeline.get_node(node));
-        is_absent(&owner.disk_faults)
-            && is_absent(&self.timeline.network_faults)
-            && is_absent(&self.timeline.peak_loads)
-            && nodes.any(|node| is_absent(&node.impaired) && is_absent(&node.full_tables))
     }
 }

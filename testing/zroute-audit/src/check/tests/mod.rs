@@ -1,6 +1,7 @@
 //! Plants one violation of each promise in a correct history. Answers pass through the recorder's filter.
 
 mod answers;
+mod disk_losses;
 mod scenario;
 mod tables;
 

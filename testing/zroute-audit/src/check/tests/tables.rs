@@ -106,9 +106,7 @@ fn paused_node_may_drop_a_large_owner_only_if_it_can_have_missed_the_large_write
         scenario.add(OBSERVER, 54.9, Event::Resumed);
         scenario.set_routable(OBSERVER, 54.95, false);
         scenario.set_routable(OBSERVER, 57.0, true);
-        let (flaps, none) = (&[Promise::NoFlaps][..], &[][..]);
-        let (violations, limits) = if is_documented { (none, flaps) } else { (flaps, none) };
-        scenario.assert_findings(violations, limits);
+        scenario.assert_findings(if is_documented { &[] } else { &[Promise::NoFlaps] }, &[]);
     }
 }
 
