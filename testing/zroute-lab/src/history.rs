@@ -150,6 +150,11 @@ pub(crate) struct LookupStatistics {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AnswerLog {
     pub(crate) answer_count: u64,
+    /// Scheduled picks without a route, and those among them that were stale.
+    #[serde(default)]
+    pub(crate) empty_count: u64,
+    #[serde(default)]
+    pub(crate) stale_empty_count: u64,
     /// Reads that showed a node to have seen a stop, after which its lookups are checked against that stop.
     pub(crate) observed_stop_count: u64,
     /// Routes that no write produced, and lookups that failed.
@@ -163,6 +168,8 @@ pub(crate) struct AnswerLog {
 impl AnswerLog {
     pub(crate) fn merge(&mut self, other: &Self) {
         self.answer_count += other.answer_count;
+        self.empty_count += other.empty_count;
+        self.stale_empty_count += other.stale_empty_count;
         self.observed_stop_count += other.observed_stop_count;
         self.corrupt.merge(&other.corrupt);
         self.regressions.merge(&other.regressions);

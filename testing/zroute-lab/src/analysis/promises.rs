@@ -54,6 +54,7 @@ pub(super) fn run_checks(run: &Run, report: &Report) -> Vec<Check> {
     let stale_tables = merge_violations(run.histories.iter().flat_map(|history| &history.routability.stale_tables));
     let errors =
         merge_violations(run.histories.iter().map(|history| &history.errors).chain([&run.writes.unacknowledged]));
+    let answer_summary = format!("answers; {} of {} empty ones stale", answers.stale_empty_count, answers.empty_count);
     vec![
         check_durability(run),
         Check::new("P2 monotonicity", answers.answer_count, "answers", answers.regressions.clone()),
@@ -68,7 +69,7 @@ pub(super) fn run_checks(run: &Run, report: &Report) -> Vec<Check> {
         ),
         check_dead_servers(report),
         check_convergence(run, report),
-        Check::new("answers match writes", answers.answer_count, "answers", answers.corrupt.clone()),
+        Check::new("answers match writes", answers.answer_count, &answer_summary, answers.corrupt.clone()),
         Check::new("no route flaps", run.experiment.placements.len() as u64, "tables polled", flaps),
         Check::new("no stale tables", run.experiment.placements.len() as u64, "tables polled", stale_tables),
         Check::new("repeats take no version", run.writes.repeat_count, "repeats", run.writes.versioned_repeats.clone()),

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use zroute_fleet::{Layout, Topology};
 
 pub use hosts::Host;
+use phase::Kind;
 use schedule::Schedule;
 
 use crate::time::{Micros, SECOND};
@@ -43,6 +44,10 @@ pub struct Scenario {
     #[arg(long)]
     #[serde(default)]
     pub short_rows: bool,
+    /// Make each change the start of a row with a new random id, or its delete
+    #[arg(long)]
+    #[serde(default)]
+    pub new_ids: bool,
     /// Changes per second in the whole fleet
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub change_rate: u32,
@@ -160,6 +165,9 @@ impl Plan {
             .flat_map(|(region, hosts)| hosts.into_iter().map(move |host| Placement { region, host }))
             .collect();
         let schedule = Schedule::build(scenario, &topology, &placements)?;
+        let has_bulk_phase =
+            schedule.phases.iter().any(|entry| matches!(entry.phase.kind, Kind::BulkOwner | Kind::BulkSpread));
+        ensure!(!(scenario.new_ids && has_bulk_phase), "bulk phases rewrite rows, which new_ids excludes; use burst");
         Ok(Experiment { plan: self, topology, node_counts, placements, schedule })
     }
 }
@@ -211,6 +219,7 @@ impl Experiment {
             spread_relays: false,
             row_count: 4000,
             short_rows: false,
+            new_ids: false,
             change_rate: 200,
             lookup_rate: 1000,
             phases: phases.iter().map(|&text| text.to_owned()).collect(),

@@ -103,7 +103,7 @@ impl AnswerChecker {
         let is_intact = |&(row, generation): &(u32, u32)| {
             let owner = dataset.get_owner(row);
             app.rows.contains(&row)
-                && answer.id.as_bytes() == dataset.format_id(row)
+                && answer.id.as_bytes() == dataset.format_id(row, generation)
                 && answer.weight == dataset.get_weight(row, generation)
                 && answer.node == dataset.node_names[owner]
                 && answer.region == dataset.region_names[dataset.node_regions[owner]]
@@ -121,7 +121,8 @@ impl AnswerChecker {
         {
             self.log.stopped_routes.record(|| format!("{name} routed to the stopped instance {answer:?}"));
         }
-        if answer.version < seen_version {
+        // A start can overtake the delete of the previous id, and the versions of two ids have no order.
+        if answer.version < seen_version && !dataset.has_changing_id(row) {
             self.log.regressions.record(|| format!("{name} returned {answer:?} after version {seen_version}"));
         } else if answer.version > seen_version {
             *seen = answer.version;

@@ -240,6 +240,10 @@ impl Batch {
     fn check_answers(&mut self, checker: &mut AnswerChecker, apps: &[App], is_fleet_whole: bool, is_padded: bool) {
         self.check_times.clear();
         let answers: Vec<_> = self.results.iter().map(convert_result).collect();
+        for result in &self.results {
+            checker.log.empty_count += u64::from(matches!(result, Ok(None) | Err(LookupError::Stale(None))));
+            checker.log.stale_empty_count += u64::from(matches!(result, Err(LookupError::Stale(None))));
+        }
         checker.prefetch_rows(answers.iter().flatten().flatten());
         let lookups = (0..).flat_map(|table| apps.iter().map(move |app| (table, app)));
         let (origin, mut started) = (Instant::now(), Duration::ZERO);

@@ -129,7 +129,7 @@ pub(super) fn start_stop_observer(share: &Arc<Share>, row_senders: Vec<SyncSende
             let offset = (random >> 32) as usize % row_senders.len();
             let client = share.fleet.get_agents()[offset].client.clone().with_timeout(READ_TIMEOUT);
             let filter = InstanceFilter {
-                id: Some(String::from_utf8_lossy(&share.dataset.format_id(row)).into_owned()),
+                id: Some(String::from_utf8_lossy(&share.dataset.format_id(row, 1)).into_owned()),
                 node: Some(share.dataset.node_names[share.dataset.get_owner(row)].clone()),
                 ..Default::default()
             };

@@ -23,6 +23,8 @@ const MAX_LARGE_APP_ROW_COUNT: u32 = 100_000;
 /// The large app's position in the order of popularity, from 0.
 const LARGE_APP_RANK: usize = 2;
 const ID_LENGTH: usize = 14;
+/// The bits of an id that hold its row's index.
+const ROW_BITS: u32 = 28;
 const MAX_NAME_BYTES: usize = 31;
 /// An app's name is two of these and 8 random hexadecimal digits.
 const NAME_WORDS: [&str; 32] = [
@@ -87,6 +89,7 @@ impl App {
 pub(crate) struct Dataset {
     salt: u64,
     has_short_rows: bool,
+    has_new_ids: bool,
     pub(crate) apps: Vec<App>,
     pub(crate) node_names: Vec<String>,
     pub(crate) node_regions: Vec<usize>,
@@ -114,6 +117,7 @@ impl Dataset {
         let mut dataset = Self {
             salt: random.random(),
             has_short_rows: scenario.short_rows,
+            has_new_ids: scenario.new_ids,
             apps: Vec::new(),
             node_names: (0..nodes.len()).map(|node| experiment.get_node_name(node)).collect(),
             node_regions: experiment.placements.iter().map(|placement| placement.region).collect(),
@@ -184,7 +188,13 @@ impl Dataset {
 
     /// Whether `row` is running in every generation from the first, which is written before the phases.
     pub(crate) fn is_stable(&self, row: u32) -> bool {
-        row < self.ordinary_rows.start || (row < self.ordinary_rows.end && self.hash_row(row, 0).is_multiple_of(4))
+        row < self.ordinary_rows.start
+            || (row < self.ordinary_rows.end && !self.has_new_ids && self.hash_row(row, 0).is_multiple_of(4))
+    }
+
+    /// Whether each odd generation of `row` starts an instance with a new id, which the next generation deletes.
+    pub(crate) fn has_changing_id(&self, row: u32) -> bool {
+        self.has_new_ids && self.ordinary_rows.contains(&row)
     }
 
     /// Returns the state of `row` in `generation`, or `None` if it is absent. Generation 0 is before the first write.
@@ -192,6 +202,7 @@ impl Dataset {
         match (generation, self.hash_row(row, generation) % 100) {
             (0, _) => None,
             (_, _) if self.is_stable(row) => Some(State::Running),
+            (_, _) if self.has_changing_id(row) => (!generation.is_multiple_of(2)).then_some(State::Running),
             // Only even generations delete, so that no write repeats the previous one.
             (_, 0..16) if generation.is_multiple_of(2) => None,
             (1, 0..90) | (_, 0..68) => Some(State::Running),
@@ -205,10 +216,13 @@ impl Dataset {
         50 * (1 + (self.hash_row(row, generation) >> 62) as u16)
     }
 
-    pub(crate) fn format_id(&self, row: u32) -> [u8; ID_LENGTH] {
+    pub(crate) fn format_id(&self, row: u32, generation: u32) -> [u8; ID_LENGTH] {
+        let instance_index = if self.has_changing_id(row) { generation.saturating_sub(1) / 2 } else { 0 };
         // Each step is a bijection on 56 bits, so ids are distinct and look random.
         let mask = (1 << (4 * ID_LENGTH)) - 1;
-        let bits = (u64::from(row) ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15) & mask;
+        let bits = ((u64::from(instance_index) << ROW_BITS | u64::from(row)) ^ self.salt)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            & mask;
         let bits = bits ^ bits >> 28;
         std::array::from_fn(|index| b"0123456789abcdef"[(bits >> (4 * index)) as usize & 15])
     }
@@ -233,7 +247,7 @@ impl Dataset {
 
     /// Returns the write that brings `row` to `generation`.
     pub(crate) fn build_change(&self, row: u32, generation: u32) -> Change {
-        let id = String::from_utf8_lossy(&self.format_id(row)).into_owned();
+        let id = String::from_utf8_lossy(&self.format_id(row, generation)).into_owned();
         let Some(state) = self.get_state(row, generation) else { return Change::Delete { id } };
         let app = self.find_app(row);
         let mut metadata = BTreeMap::from([("release".to_owned(), format!("v{generation}"))]);
@@ -272,9 +286,23 @@ mod tests {
     fn rows_have_distinct_ids_and_decodable_addresses() {
         let dataset = Dataset::generate(&Experiment::create_for_test(&["bulk-owner"]));
         assert_eq!(dataset.get_row_count(), 5000);
-        assert_eq!((0..5000).map(|row| dataset.format_id(row)).collect::<HashSet<_>>().len(), 5000);
+        assert_eq!((0..5000).map(|row| dataset.format_id(row, 1)).collect::<HashSet<_>>().len(), 5000);
         assert_eq!(dataset.decode_address(dataset.build_address(77, 9)), Some((77, 9)));
         assert_eq!(dataset.decode_address("[fdaa::1]:8080".parse().unwrap()), None);
+    }
+
+    #[test]
+    fn with_new_ids_each_change_starts_an_unused_id_or_deletes_the_last_one() {
+        let mut experiment = Experiment::create_for_test(&["steady"]);
+        experiment.plan.scenario.new_ids = true;
+        let (dataset, mut ids) = (Dataset::generate(&experiment), HashSet::new());
+        for (row, generation) in dataset.ordinary_rows.clone().flat_map(|row| [1, 3, 5].map(|odd| (row, odd))) {
+            let Change::Upsert(Row { id, state: State::Running, .. }) = dataset.build_change(row, generation) else {
+                panic!("generation {generation} of row {row} is not running");
+            };
+            assert_eq!(dataset.build_change(row, generation + 1), Change::Delete { id: id.clone() });
+            assert!(ids.insert(id));
+        }
     }
 
     #[test]
