@@ -11,9 +11,13 @@
 **Fix.** Over TCP, `elapsed_ms` counts from the time at which the kernel received the request (`tcpi_last_data_recv`), less one tick. That is never before the
 client has sent it, so no age is too low.
 
-**What remains.** The kernel records no such time for a Unix stream socket, and the agent cannot see a wait in a proxy. Assuming that a request has waited for the
-agent's whole pause would make ages too low, and so would a client that counts from the response. The rule to reconnect stays for those two.
+**Unix sockets.** The kernel records no such time for a Unix stream socket. On Linux 7.3, `SO_TIMESTAMP`, `SO_TIMESTAMPNS` and `SO_TIMESTAMPING` gave no control message there, while the first two
+did on `SOCK_SEQPACKET`, which HTTP clients do not use. But such a client shares the agent's monotonic clock, so the response now has the origin of `elapsed_ms` on that clock, in `zroute-request-time-ms`.
+A new field of `commit` would have broken programs that match `WatchEvent::Commit`. Refusing a watch after a pause or a start would have failed requests that did not wait.
+
+**No value of `elapsed_ms` avoids it.** Let a request be sent at the start of a wait of W that the agent cannot see, or at its end. The agent's inputs are equal, so it sends the same values. In the second case they must not exceed the
+true time since the send, or ages would be too low. So in the first case each age is too high by W. That leaves a client on another host behind a proxy, which shares no clock. It sees the wait itself, and reconnects.
 
 **Cost.** One system call for each watch.
 
-**Tests.** `watch_opened_during_pause_stays_stale.py`, whose client does not reconnect, failed before the fix. With `--unix` it is expected to fail.
+**Tests.** `watch_opened_during_pause_stays_stale.py`, whose client does not reconnect, failed before the fix, and with `--unix` before the header.

@@ -4,11 +4,11 @@ Promise (docs/concepts.md): staleness ends by itself once the agent runs and rea
 stale once the time since the client sent its request exceeds the last `elapsed_ms` by 5 s.
 Trigger: a client connects, as it would after a silent stream, 6 s before a paused agent resumes.
 Expected: a `commit` makes the rows fresh within 15 s after lookups are fresh again.
---control connects before the pause. --unix uses a Unix socket.
+--control connects before the pause. --unix uses a Unix socket, and counts from `zroute-request-time-ms`.
 """
 
 # case: fixed K193
-# case: open-strict K193 -- --unix
+# case: fixed K193 -- --unix
 
 import http.client
 import json
@@ -37,6 +37,10 @@ with Fleet(1, extra_arguments=["--api-addr", f"unix:{SOCKET_PATH}"]) as fleet:
     node.resume()
     response = connection.getresponse()
     assert response.status == 200, f"the watch returned {response.status}"
+    if "--unix" in sys.argv and (header := response.getheader("zroute-request-time-ms")):
+        if not request_time - 0.001 <= int(header) / 1000 <= time.monotonic():
+            report_result(True, f"zroute-request-time-ms is {header}, and the request was sent at {request_time}")
+        request_time = int(header) / 1000
     wait_until(lambda: node.get_route_ids("web"), 10, "lookups are fresh")
     deadline, ages_s = time.monotonic() + 15, []
     while time.monotonic() < deadline:

@@ -9,11 +9,12 @@ mod queue;
 pub(super) mod top;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zroute_client::WatchEvent;
@@ -31,6 +32,9 @@ use super::stream::{StreamError, StreamSender};
 use super::{ApiState, JSON_LINES};
 use crate::agent::{Freshness, RowFilter};
 
+/// The time from which `elapsed_ms` counts, in milliseconds of `CLOCK_MONOTONIC`.
+const REQUEST_TIME_HEADER: &str = "zroute-request-time-ms";
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct WatchParameters {
@@ -42,7 +46,8 @@ pub(super) struct WatchParameters {
 
 /// Streams the current rows and then every change.
 #[utoipa::path(get, path = "/v1/watch", tag = "reads", params(WatchParameters),
-    responses((status = 200, description = "One event per line, without end", body = WatchEvent, content_type = JSON_LINES)))]
+    responses((status = 200, description = "One event per line, without end", body = WatchEvent, content_type = JSON_LINES,
+        headers(("zroute-request-time-ms" = u64, description = "The origin of `elapsed_ms` on the host's `CLOCK_MONOTONIC`")))))]
 pub(super) async fn watch_changes(
     State(api): State<Arc<ApiState>>,
     client: Extension<ClientConnection>,
@@ -50,8 +55,9 @@ pub(super) async fn watch_changes(
 ) -> ApiResult<Response> {
     let app = parse_optional_name("app", parameters.app)?;
     api.agent.check_ready()?;
-    let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
+    let (sender, mut response) = StreamSender::create(&api, JSON_LINES)?;
     let watcher = Watcher { api, app, sender, request_time: client.get_arrival_time() };
+    response.headers_mut().insert(REQUEST_TIME_HEADER, convert_to_monotonic_ms(watcher.request_time).into());
     tokio::spawn(async move {
         tokio::select! {
             () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
@@ -59,6 +65,12 @@ pub(super) async fn watch_changes(
         }
     });
     Ok(response)
+}
+
+/// Returns a time that is never later than `time`, so that no age is too low.
+fn convert_to_monotonic_ms(time: Instant) -> u64 {
+    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    now.saturating_sub(time.elapsed()).as_millis() as u64
 }
 
 struct Watcher {
