@@ -131,6 +131,9 @@ pub enum Event {
         /// The owner's highest version as of the write.
         result: Result<u64, WriteError>,
     },
+    /// Writes wait for a stalled disk while the renewal of a lease is overdue. One of their clients may be unable to send
+    /// it, so answer them all with an error. The writes stay pending. Repeats while the condition holds.
+    WritesStalled,
     /// The fleet shows a write, or the wait has timed out.
     WaitDone {
         /// The value passed to [`crate::Node::start_wait`].

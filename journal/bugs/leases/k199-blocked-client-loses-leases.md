@@ -1,4 +1,4 @@
-# K199: a client that waits for a stalled disk loses its other leases (open)
+# K199: a client that waits for a stalled disk loses its other leases (fixed for clients that go on after an error)
 
 **Found by** the model that fixed K50, and by one that tested that fix.
 
@@ -14,22 +14,37 @@ nothing, since it names all its rows. Neither does a write that arrives after th
 | Rejected, by reasoning | Why |
 | --- | --- |
 | Identify the writer of each lease | Clients open a connection or a process for each request, and share one user |
-| Answer the blocked write with 503 before a lease ends | A slow disk would fail writes that succeed, and a client that retries them renews nothing either |
 | Bound the extension | Any longer stall would unroute all of the server's healthy leased instances again |
 
 **Why it was undone.** The agent gets the same requests from one blocked client as from a blocked client and a dead one. So the extension kept a dead
 writer's instances routed, which is K50 again, and a route to a dead instance is worse than a missing one. A model that tested it also found that it extended a lease that a waiting
 replacement had deleted, and that two blocked writes in turn still ended the leases. Adding up the blocked periods would restore all of K50.
 
-**Tests.** Expected to fail in `tests/faults`: `stalled_disk_expires_leases_of_sequential_client.py --own-write` and `second_blocked_write_expires_leases.py`.
-So is `lease_of_a_blocked_client_continues_while_another_client_renews`. `lease_omitted_by_replacement_is_extended.py` failed with the attempt.
+**Fix.** The lease is left alone, and the client gets its turn back. Once a log write is 1 s old and a running lease has gone half of its time without a renewal,
+every write that has waited for 250 ms gets 507 `disk_error`. It stays pending, like that of a client that has disconnected, and the documented meaning of that error already
+allows this. Renewals need no disk, so they are acknowledged meanwhile. This option had been rejected by reasoning, because it does not help every client. But it helps all that can be helped.
 
-## No rule in the agent avoids it
+| Choice | Reason |
+| --- | --- |
+| Half of the lease | Renewals are due at a third, so a client that renews in time never causes the error. At two thirds, the client of the test has no time left |
+| All waiting writes | The agent cannot tell which client owes the renewal |
+| No new error code | Programs for 0.3.0 already repeat a write after `disk_error` |
 
-Take a renewal of row `a` on one connection, then a write of row `b` on another that the disk blocks, and then silence. If one sequential client sent both, `a` must stay routed. If `a`'s writer has died,
-`a` must expire (K50, `lease_ends_while_a_write_of_another_row_or_its_stop_waits_for_the_disk`). The agent's inputs are equal. An early error reply does not separate them either: the client of
-`second_blocked_write_expires_leases.py` repeats its write until it succeeds, and renews nothing meanwhile. Holding the leases of the blocked connection fails for a client that connects for each request, and
-with a connection pool it holds the leases of dead instances.
+**Cost.** If an instance crashes during a stall, writes that would have succeeded later get an error, for half of that lease. During a stall, each tick scans the monitored rows.
+A lease of 1 s ends before the stall is recognized.
 
-Only the client can supply the missing fact, and the API already has a way: a waiting write renews the rows in it. So a sequential client adds its leased rows to each transaction, where they take
-no version. `unchanged_row_in_a_blocked_transaction_keeps_its_lease` covers that.
+**Tests.** `stalled_disk_expires_leases_of_sequential_client.py --own-write` failed before the fix. `stalled_writes_are_reported_only_while_a_renewal_is_overdue` has the condition.
+
+## No design helps a client that only repeats its write
+
+Let a client write the row `a` with a lease of T, and then repeat a write of `b` until that gets 200, while the disk is stalled for more than T. In history 1 the instance of `a` runs, and the client
+will renew it after the 200. In history 2 the instance crashed just after its write, and the client will never renew it.
+
+1. P1 forbids the 200 during the stall, since no copy of `b` is durable on its owner.
+2. To any other reply, or to none, the client reacts alike in both histories: it repeats `b` or waits. It is one process with one user in both, so credentials tell nothing.
+3. So the agent has the same inputs in both until the stall ends, and gives the same answer for `a` at each time.
+4. From T on, history 1 requires a route and history 2 forbids it (K50). One of them is violated, for as long as the stall lasts.
+
+The agent drops the route, since a route to a dead instance is worse than a missing one. Only the client can supply the missing fact: by a renewal between two attempts, on another connection, or in the
+blocked transaction (`unchanged_row_in_a_blocked_transaction_keeps_its_lease`). `second_blocked_write_expires_leases.py` is history 1, and is expected to fail, as is
+`lease_of_a_blocked_client_continues_while_another_client_renews`. `lease_does_not_expire_on_stalled_disk.py` is history 2.

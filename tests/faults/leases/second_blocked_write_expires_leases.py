@@ -9,7 +9,7 @@ Expected: the route stays. Got: it expires during the second request, which repl
 --control blocks the first request for 8 s, and not the second.
 """
 
-# case: open K199
+# case: open-strict K199
 
 import contextlib
 import sys

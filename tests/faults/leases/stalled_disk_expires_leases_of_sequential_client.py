@@ -9,7 +9,7 @@ Expected: all three routes stay. Got: two leases expire.
 """
 
 # case: fixed K184
-# case: open K199 -- --own-write
+# case: fixed K199 -- --own-write
 
 import contextlib
 import sys
@@ -27,7 +27,7 @@ def run_renewals() -> None:
                 owner.commit_changes([make_upsert(f"web-{index}", "web", ttl_seconds=3)])
         if "--own-write" in sys.argv and stall_path.exists():
             with contextlib.suppress(*REQUEST_ERRORS):
-                owner.commit_changes([make_upsert("job-1", "job")])
+                owner.send_request("POST", "/v1/transactions", {"changes": [make_upsert("job-1", "job")]})
         time.sleep(1)
 
 

@@ -14,6 +14,9 @@ pub const MAX_CHECK_INTERVAL_SECONDS: u32 = 3600;
 /// Longest path of an HTTP check.
 const MAX_CHECK_PATH_BYTES: usize = 200;
 
+/// The most that a verdict adds to a stored row: the result, the dot of the client's write, a writer id and padding.
+pub(crate) const MAX_VERDICT_BYTES: usize = 32;
+
 const _: () = assert!(MAX_CHECK_PATH_BYTES + 39 <= MAX_HEALTH_BYTES);
 
 /// A check that the owner runs against the row's address.

@@ -77,7 +77,7 @@ impl ReplicaStore {
             let deletes = deletes.iter().map(|(dot, id)| (*dot, Change::new(id, None)));
             transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()).chain(deletes)
         };
-        if excess.is_none() && self.has_space_for_result(index, entries().map(|(_, change)| change)) {
+        if excess.is_none() && self.has_space_for_result(index, entries().map(|(_, change)| change), 0) {
             return Some(MergeMode::Sliced);
         }
         self.defer_changes(env, index, &snapshot.seen, excess.unwrap_or("table space"), entries());

@@ -147,7 +147,8 @@ impl ReplicaStore {
             let change_count = overflow.changed_ids.len();
             let is_reserved =
                 change_count <= MAX_ATOMIC_CHANGES && self.store.table.reserve(row_count, byte_count).is_ok();
-            if is_reserved || self.has_space_for_result(overflow.owner, overflow.iter_changes()) {
+            let held_bytes = self.store.table.get_held_bytes();
+            if is_reserved || self.has_space_for_result(overflow.owner, overflow.iter_changes(), held_bytes) {
                 overflow.drain_order = self.plan_drain(&overflow);
             }
             overflow.retry_at = env.now + MEASUREMENT_INTERVAL_PER_CHANGE * change_count as u32;

@@ -123,10 +123,13 @@ impl ReplicaStore {
     }
 
     /// Estimates whether `changes`, of which no two have one id, fit if they are applied in order of [`SpaceEffect`].
+    ///
+    /// Changes that route no row may also use `held_bytes` of [`zroute_table::Writer::hold_space`].
     pub(super) fn has_space_for_result<'a>(
         &mut self,
         index: OwnerIndex,
         changes: impl Iterator<Item = Change<'a>>,
+        held_bytes: usize,
     ) -> bool {
         let table = &mut self.store.table;
         // A row's own size would count text that it shares with other rows.
@@ -149,8 +152,11 @@ impl ReplicaStore {
             has_upsert |= change.content.is_some();
             has_route |= change.is_routable();
         }
-        table.get_live_bytes() + added_bytes + WORKING_BYTES <= table.measure_capacity() + freed_bytes
+        table.get_live_bytes() + table.get_held_bytes() + added_bytes + WORKING_BYTES
+            <= table.measure_capacity() + freed_bytes
             || !has_upsert
-            || (!has_route && added_bytes <= freed_bytes && table.reserve_unrouted_row(MAX_CHANGE_BYTES).is_ok())
+            || (!has_route
+                && added_bytes <= freed_bytes + held_bytes
+                && table.reserve_unrouted_row(MAX_CHANGE_BYTES).is_ok())
     }
 }

@@ -13,7 +13,7 @@ use super::verdicts::TRACKED_SLICE_CHANGES;
 use super::{Context, LocalWriter, MAX_PENDING_BYTES};
 use crate::data::change::{Change, ChangeIter};
 use crate::data::change_set::ChangeSet;
-use crate::data::health::Health;
+use crate::data::health::{Health, MAX_VERDICT_BYTES};
 use crate::timers::{Time, Timer};
 use crate::wire::Phase;
 
@@ -82,6 +82,7 @@ impl LocalWriter {
         let now = cx.env.now;
         if self.verdicts.monitor.get_tick_time().is_some_and(|time| time <= now) {
             self.verdicts.monitor.tick(now, self.allows_verdicts(cx));
+            self.report_stalled_writes(cx);
         }
         if self.renewals.next_poll_time <= now {
             self.renewals.next_poll_time = now + TICK_INTERVAL;
@@ -99,6 +100,7 @@ impl LocalWriter {
         self.verdicts.monitor.end_leases(due_at.into_iter().chain(announced_at).min());
         if cx.state.get_phase() != Phase::Joining {
             self.verdicts.monitor.save_lease_times(now, cx.replicas.lend_table(), cx.env.own_index);
+            cx.replicas.lend_table().hold_space(self.verdicts.monitor.count_rows() * MAX_VERDICT_BYTES);
         }
         let poll_time = (!renewals.waiting.is_empty()).then_some(renewals.next_poll_time);
         for time in [self.verdicts.monitor.get_tick_time(), poll_time, due_at.map(|_| now)].into_iter().flatten() {

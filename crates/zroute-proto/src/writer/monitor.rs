@@ -162,6 +162,10 @@ impl HealthMonitor {
         self.rows.is_empty()
     }
 
+    pub(super) fn count_rows(&self) -> usize {
+        self.rows.len()
+    }
+
     pub(super) fn contains_row(&self, id: &str) -> bool {
         self.rows.contains_key(id)
     }
@@ -323,6 +327,14 @@ impl HealthMonitor {
         if std::mem::replace(&mut self.expiry_time, expiry_time) != expiry_time {
             self.first_checks.keep_queued_ages(&mut self.lease_times, expiry_time);
         }
+    }
+
+    /// Returns whether a running lease has gone without a renewal for half of its duration.
+    pub(super) fn has_overdue_renewal(&self) -> bool {
+        let is_overdue = |row: &MonitoredRow| {
+            row.get_deadline().is_some_and(|deadline| (row.renewed_at + deadline) / 2 <= self.expiry_time)
+        };
+        self.rows.values().any(is_overdue)
     }
 
     fn iter_expired_ids(&self) -> impl Iterator<Item = &Arc<str>> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::{Context, LocalWriter, QueuedWrite, Waiter, WriteId};
 use crate::encoding::HashSet;
+use crate::event::Event;
 use crate::timers::{Time, Timer, millis};
 
 /// A log write counts as stalled after this long.
@@ -77,6 +78,19 @@ impl LocalWriter {
         }
         (self.plan, self.stall.is_abandoned) = (None, true);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
+    /// Frees the clients that wait for a stalled disk, if one of them may owe a renewal.
+    ///
+    /// Extending the lease instead would keep a crashed instance routed, since its silence is the same.
+    pub(super) fn report_stalled_writes(&self, cx: &mut Context<'_>) {
+        if (self.log.is_writing() || self.stall.is_abandoned)
+            && self.stall.started_at + MIN_STALL_TIMEOUT <= cx.env.now
+            && !(self.queue.is_empty() && self.waiters.is_empty())
+            && self.verdicts.monitor.has_overdue_renewal()
+        {
+            cx.env.events.push_back(Event::WritesStalled);
+        }
     }
 
     /// Returns how long the outstanding log write may block a verdict.

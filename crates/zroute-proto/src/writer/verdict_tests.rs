@@ -27,6 +27,7 @@ struct TestOwner {
     log_done_at: Option<Time>,
     check_generation: u64,
     acknowledged_count: usize,
+    stall_report_count: usize,
     /// One token for each client that waits for a reply, oldest first.
     client_tokens: VecDeque<Arc<()>>,
 }
@@ -69,6 +70,7 @@ impl TestOwner {
             log_done_at,
             check_generation,
             acknowledged_count,
+            stall_report_count: 0,
             client_tokens,
         };
         owner.call_writer(LocalWriter::establish);
@@ -118,6 +120,7 @@ impl TestOwner {
             for event in self.fixture.env.events.drain(..) {
                 match event {
                     Event::WriteLog { .. } => self.log_done_at = Some(now + self.disk_delay),
+                    Event::WritesStalled => self.stall_report_count += 1,
                     Event::WriteDone { result, .. } => {
                         self.acknowledged_count += usize::from(result.is_ok());
                         self.client_tokens.pop_front();
@@ -203,6 +206,21 @@ fn unchanged_row_in_a_blocked_transaction_keeps_its_lease() {
     owner.submit_write(Write::Changes(changes));
     owner.run_for(millis(10_000), |owner| assert_eq!(owner.get_verdict(), HealthVerdict::Healthy));
     assert_eq!(owner.acknowledged_count, 0);
+}
+
+#[test]
+fn stalled_writes_are_reported_only_while_a_renewal_is_overdue() {
+    let lease = Health { ttl_seconds: Some(6), ..Health::default() };
+    let mut owner = TestOwner { disk_delay: millis(60_000), ..TestOwner::new(lease) };
+    owner.submit_write(Write::Changes(create_changes("b")));
+    owner.run_for(millis(2500), |owner| assert_eq!(owner.stall_report_count, 0));
+    owner.run_for(millis(500), |_| {});
+    assert!(owner.stall_report_count > 0);
+    owner.submit_write(Write::Changes(create_upsert(lease, |_| {})));
+    owner.run_for(millis(200), |_| {});
+    owner.stall_report_count = 0;
+    owner.run_for(millis(2500), |owner| assert_eq!(owner.stall_report_count, 0));
+    assert_eq!((owner.get_verdict(), owner.acknowledged_count), (HealthVerdict::Healthy, 1));
 }
 
 #[test]

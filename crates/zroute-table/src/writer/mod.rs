@@ -290,7 +290,22 @@ impl Writer {
         // A change inserts at most one row into a trie, and removes at most one.
         let insertion_count = routed_count + self.rows.pending_insertion_count;
         let table_words = self.rows.templates.get_growth_word_count(change_count);
-        self.reserve_words(record_words, table_words, insertion_count, insertion_count)
+        let held_words = if routed_count > 0 { self.heap.held_word_count } else { 0 };
+        self.reserve_words(record_words + held_words, table_words, insertion_count, insertion_count)
+    }
+
+    /// Keeps `byte_count` bytes free for [`Self::reserve_unrouted_row`], in place of an earlier amount. The file grows by
+    /// them now, or else before [`Self::reserve`] succeeds again. It may use up an earlier reservation.
+    pub fn hold_space(&mut self, byte_count: usize) {
+        let word_count = byte_count.div_ceil(WORD_BYTES);
+        if std::mem::replace(&mut self.heap.held_word_count, word_count) < word_count {
+            let _ = self.reserve_words(word_count, 0, 0, 0);
+        }
+    }
+
+    /// Returns the amount of the last [`Self::hold_space`].
+    pub fn get_held_bytes(&self) -> usize {
+        self.heap.held_word_count * WORD_BYTES
     }
 
     /// Sizes the owner's private index for `row_count` rows in total, so that it is not rehashed while they are added.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, thread};
 
 use zroute_table::{
-    CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Standing, Withdrawal, Writer,
+    CapacityError, LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Standing, State, Withdrawal, Writer,
 };
 
 use crate::fixture::{add_owners, create_anonymous_table, create_row, run_on_tmpfs};
@@ -89,6 +89,24 @@ fn rows_are_withdrawn_and_deleted_at_the_capacity_limit() {
     let mut writer = Writer::create_anonymous().unwrap();
     writer.set_capacity_limit(Some(2 << 20));
     check_removals_from_full_table(writer);
+}
+
+#[test]
+fn held_space_lets_unrouted_rows_grow_in_a_full_table() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    writer.set_capacity_limit(Some(2 << 20));
+    let owners = add_owners(&mut writer, 1, 1);
+    writer.hold_space(20_000 * 32);
+    assert!(fill_table(&mut writer, &owners) > 20_000);
+    for index in 0..20_000 {
+        if writer.reserve_unrouted_row(64).is_err() {
+            writer.commit();
+            while writer.run_maintenance() {}
+            writer.reserve_unrouted_row(64).unwrap();
+        }
+        let (id, app) = (index.to_string(), format_app(index));
+        writer.upsert_row(owners[0], &Row { state: State::Stopped, health: &[0; 32], ..create_row(&id, &app) });
+    }
 }
 
 #[test]

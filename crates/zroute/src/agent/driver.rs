@@ -239,6 +239,7 @@ impl Driver {
                         report_result(result);
                     }
                 }
+                Event::WritesStalled => self.agent.stalled_writes.notify_waiters(),
                 Event::WaitDone { id, report } => {
                     if let Some(report_result) = self.pending_waits.remove(&id) {
                         report_result(report);

@@ -63,6 +63,8 @@ pub(crate) struct Agent {
     pub(crate) known_users: watch::Sender<KnownUsers>,
     pub(crate) frontends: Frontends,
     pub(crate) page_budget: PageBudget,
+    /// See [`zroute_proto::Event::WritesStalled`].
+    pub(crate) stalled_writes: tokio::sync::Notify,
     /// The fields of the status that never change.
     constant_status: Status,
     /// The origin of the state machine's time, on a clock for which a suspension of the host is a pause.

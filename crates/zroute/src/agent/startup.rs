@@ -148,6 +148,7 @@ impl PreparedAgent {
             constant_status,
             start_time,
             is_published: false.into(),
+            stalled_writes: Default::default(),
             leave_outcome: Default::default(),
             has_resumed_table,
             warnings: Default::default(),

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
+use futures_util::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::sleep;
 use zroute_client::{IdList, InstanceList, Row, Transaction, WriteResult};
@@ -26,6 +27,8 @@ use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped, WRITE_REJECTION_REA
 pub(super) const MAX_PENDING_WRITES: u32 = 8192;
 /// A submitted write returns its body's budget after this long, as when the disk stalls. The protocol has its own bound.
 const BODY_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write that needs no disk, such as a renewal, has its reply within this time even while the disk is stalled.
+const MIN_STALLED_WAIT: Duration = Duration::from_millis(250);
 const LOCAL_SOURCE: &str = "local";
 
 type WriteResponse = ApiResult<Json<WriteResult>>;
@@ -190,6 +193,11 @@ pub(super) async fn submit_write(
         () = client.wait_until_closed() => {
             let message = "the client closed its connection before the reply; the write may still commit";
             return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message));
+        }
+        () = sleep(MIN_STALLED_WAIT).then(|()| agent.stalled_writes.notified()) => {
+            let message = "the disk is stalled, and the renewal of a lease is overdue; the write may still commit, \
+                so renew the leases and then repeat it";
+            return Err(ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", message));
         }
     };
     timer.observe_duration();

@@ -65,6 +65,8 @@ pub(super) struct Heap {
     max_word_count: Option<usize>,
     /// No block has been beyond this multiple of [`HUGE_PAGE_WORDS`].
     used_pages_end: usize,
+    /// See [`super::Writer::hold_space`].
+    pub(super) held_word_count: usize,
     /// The size of the last reservation that failed, until a compaction has considered it.
     pub(super) refused_word_count: Option<usize>,
 }
@@ -87,6 +89,7 @@ impl Heap {
             largest_app: (0, 0),
             max_word_count: None,
             used_pages_end: HUGE_PAGE_WORDS,
+            held_word_count: 0,
             refused_word_count: None,
             live_word_count: header::WORD_COUNT,
             min_retained_word_count: if is_file { MIN_FILE_RETAINED_WORDS } else { MIN_PRIVATE_RETAINED_WORDS },
