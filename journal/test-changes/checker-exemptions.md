@@ -29,7 +29,7 @@ Each excuse was compared with docs/guarantees.md of 0.4.0. This replaces W1, W6 
 | P2, P6 | A node without its table may go back to before such a write | Kept as K27 and K13, with the narrower meaning of "may be lost" |
 | Flaps | Any disk loss of the owner in the last 10 s | Narrowed: no peer with a table was in reach during the start, and the observer has lost its table too |
 | Flaps | A restart that took over 4 s to become ready | Narrowed to that node's own table, which is documented as stale. Peers must route to it for 25 s |
-| Flaps, empty answers | Any two faults on the pair of nodes | Removed |
+| Flaps, empty answers | Any two faults on the pair of nodes | Removed, but for a node that ends its own silence of over 4 s while the owner is impaired. Its table was stale, and it masks an owner that does not confirm. Seed 7703 showed that after a pause of 18 s |
 | Flaps | A node without its table may drop an owner that has ever made a large write | Removed |
 | Flaps | A node may mask an owner over capped links, or after a long pause in which it missed a large write | Kept: its stops arrive too late. It is no longer counted as a limit, and capped links now suffice without a restart |
 | Flaps | A silence of over 4 s, a cut between the two, a reboot, a full table | Kept. Each is documented |

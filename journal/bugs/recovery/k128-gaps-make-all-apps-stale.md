@@ -29,6 +29,18 @@ set for such readers, and newer ones subtract it.
 **What remains.** Every empty answer is still stale during a gap in three cases: with a library of 0.2.0, above 4,096 pairs of app and owner, and on a full table.
 A reader of 0.2.0 that is descheduled for a whole gap can miss the flag.
 
+**Measured on 0.4.0.** `zroute-lab run --regions iad,fra,syd,nrt --phase steady:loss=1`, one run each, on a saturated machine. The lab's lookups follow a Zipf distribution over the apps that change.
+
+| Agents, rows | Changes/s | Load | Stale among the empty answers |
+| --- | --- | --- | --- |
+| 12, 60,000 | 5,000 | `--new-ids` | 2 of 110,689 (0.002%) |
+| 8, 100,000 | 20,000 | `--new-ids` | 13 of 122,219 (0.011%) |
+| 8, 100,000 | 20,000 | Default | 10 of 90,122 (0.011%) |
+
+By reasoning, 10,000 owners at 20,000 changes/s have fewer: a change meets a gap only if its own owner's previous one is late, and each owner writes far less. Even if every removal
+met a gap of 300 ms, the list would hold 3,000 apps, below its bound. What grows with the fleet is another cause, which was not measured: while any one owner is masked, as when it returns or joins with rows,
+every empty answer is stale. That is required, since the node cannot know which apps the missing rows have.
+
 **Tests.** `steady_writes_keep_tables_incomplete.py`, which fails without the fix, `tests/table/gaps.rs`, the tests in `replicas/gaps.rs`, and
 `kill_after_any_store_of_a_removal_in_a_gap_leaves_no_fresh_empty_answer`. Three tests that [had been loosened](../../measurements/checks-0.3.0.md) require a fresh
 empty answer again. The fourth, `kill_forgets_shown_delete.py`, deletes an app's last route behind a lost update, so its stale answer is right.

@@ -125,18 +125,20 @@ fn is_route_loss_explained(run: &Run, node: u16, owner: u16, previous_poll: Time
         || (node != owner && is_mask_explained(run, node, owner, previous_poll, time))
 }
 
-/// Returns whether the changes of `owner` may not fit on `node`, or its stops may arrive there too late.
+/// Returns whether the changes of `owner` may not fit on `node`, its stops may arrive there too late, or it cannot confirm
+/// its rows when a long silence of `node` ends.
 fn is_mask_explained(run: &Run, node: u16, owner: u16, previous_poll: Time, time: Time) -> bool {
     let (observer, start) = (run.timeline.get_node(node), previous_poll - RECOVERY_TIME);
-    let has_missed_large_write = |(since, until): (Time, Time)| {
+    let delays_confirmation = |(since, until): (Time, Time)| {
         let is_missed =
             |write: &&Write| write.owner == owner && write.sent < time && write.finished >= since - BOUND_FOR_ALL;
         until - since > TOLERATED_SILENCE
-            && run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_WRITE_ROWS)
+            && (run.timeline.get_node(owner).impaired.overlaps(until, time)
+                || run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_WRITE_ROWS))
     };
     observer.full_tables.overlaps(start, time)
         || run.timeline.slow_links.overlaps(start, time)
-        || observer.dead.list_overlapping(previous_poll, time).any(has_missed_large_write)
+        || observer.dead.list_overlapping(previous_poll, time).any(delays_confirmation)
 }
 
 /// Requires that `node` has no fresh route to `owner` from 15 s after its death, or after a cut between the two.

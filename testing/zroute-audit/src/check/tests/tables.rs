@@ -111,6 +111,19 @@ fn paused_node_may_drop_a_large_owner_only_if_it_can_have_missed_the_large_write
 }
 
 #[test]
+fn node_may_mask_a_restarting_owner_only_at_the_end_of_a_long_pause() {
+    for (pause_time, expected) in [(50.0, &[][..]), (52.0, &[Promise::NoFlaps])] {
+        let mut scenario = Scenario::new(false);
+        scenario.add(OBSERVER, pause_time, Event::Paused);
+        scenario.add(OBSERVER, 54.9, Event::Resumed);
+        scenario.restart(OWNER, 54.0, 55.0, Disk::Current);
+        scenario.set_routable(OBSERVER, 54.95, false);
+        scenario.set_routable(OBSERVER, 57.0, true);
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
 fn full_table_may_keep_a_last_known_route_but_no_fresh_one_and_none_past_a_stop() {
     for (state, is_fresh, is_violation) in
         [(RUNNING, false, false), (RUNNING, true, true), (Some(State::Stopped), false, true), (None, false, true)]
