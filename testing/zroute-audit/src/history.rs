@@ -140,6 +140,11 @@ pub(crate) enum Event {
     StaleNxdomain {
         owner: u16,
     },
+    /// An answer had a stopped or draining row with shorter metadata than its write.
+    ShorterMetadata {
+        key: RowKey,
+        stamp: Stamp,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::propagation::BOUND_FOR_ALL;
 use super::report::{Promise, Report};
 use super::writes::RECOVERY_TIME;
 use crate::history::{Event, Record};
-use crate::plan::Time;
+use crate::plan::{SECOND, Time};
 use crate::rows::{RowKey, Stamp};
 
 pub(super) fn check_receivers(run: &Run, report: &mut Report) {
@@ -25,6 +25,7 @@ pub(super) fn check_receivers(run: &Run, report: &mut Report) {
                     report.add_violation(Promise::FaultyPeers, time, description);
                 }
             }
+            Event::ShorterMetadata { key, stamp } => check_shorter_metadata(run, report, (node, time), (key, stamp)),
             Event::RoutedWhileFull { key, stamp, is_fresh } => {
                 last_known_count += u64::from(!is_fresh);
                 check_route(run, report, (node, time), (key, stamp), is_fresh);
@@ -33,6 +34,20 @@ pub(super) fn check_receivers(run: &Run, report: &mut Report) {
         }
     }
     report.add_figure(format!("Last known routes that were picked from full tables: {last_known_count}"));
+}
+
+/// Requires that a stop or a drain keeps the previous metadata only if its owner's table was full.
+fn check_shorter_metadata(run: &Run, report: &mut Report, (node, time): (u16, Time), (key, stamp): (RowKey, Stamp)) {
+    let full_tables = &run.timeline.get_node(key.owner).full_tables;
+    if !run.writes.find_write(key, stamp).is_some_and(|write| full_tables.overlaps(write.sent - SECOND, write.finished))
+    {
+        let (name, row) = (run.get_name(node), run.format_row(key));
+        report.add_violation(
+            Promise::Answers,
+            time,
+            format!("{name} shows write {stamp} of {row} with other metadata"),
+        );
+    }
 }
 
 /// Requires that a full table's fresh route is as new as P3 demands, and that no route of it outlasts a stop.

@@ -1,5 +1,6 @@
 //! The recorder's state for one agent, and the verification of each answer's content.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -9,7 +10,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use zroute_client::{Client, Route, Row};
+use zroute_client::{Client, Route, Row, State};
 use zroute_fleet::Agent;
 use zroute_table::Reader;
 
@@ -166,14 +167,20 @@ impl Node {
         let written = self.host.model.decode_address(address.ip()).filter(|&(key, stamp)| {
             let owner = &self.host.plan.nodes[usize::from(key.owner)];
             let is_equal = |row: Row| {
-                (&row.id, &row.app, &row.address, &row.state, &row.weight, &row.metadata)
-                    == (id, app, address, state, weight, metadata)
+                let count_bytes = |metadata: &BTreeMap<_, String>| metadata.values().map(String::len).sum::<usize>();
+                let is_shorter = matches!(state, State::Draining | State::Stopped)
+                    && count_bytes(metadata) < count_bytes(&row.metadata);
+                if is_shorter {
+                    self.record(Event::ShorterMetadata { key, stamp });
+                }
+                (&row.id, &row.app, &row.address, &row.state, &row.weight) == (id, app, address, state, weight)
+                    && (row.metadata == *metadata || is_shorter)
             };
             (&owner.name, &owner.region) == (node, region)
                 && self.host.model.build_row(key, stamp).is_some_and(is_equal)
         });
         match written {
-            Some((key, stamp)) if !is_routable || *state == zroute_client::State::Running => {
+            Some((key, stamp)) if !is_routable || *state == State::Running => {
                 let presence = if is_routable { Presence::Routable } else { Presence::Unroutable };
                 self.observe((key, stamp, Some(*version)), presence, source, start);
             }

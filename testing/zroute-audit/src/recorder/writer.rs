@@ -24,7 +24,7 @@ const OVERLOAD_WRITES_PER_SECOND: u32 = 4;
 
 pub(super) fn convert_result(result: Result<u64, Error>) -> Outcome {
     match result {
-        Ok(version) => Outcome::Acknowledged { version },
+        Ok(version) | Err(Error::MetadataDropped { version, .. }) => Outcome::Acknowledged { version },
         Err(Error::Api { status, code, message, .. }) => {
             Outcome::Refused { status, message: format!("{code}: {message}") }
         }

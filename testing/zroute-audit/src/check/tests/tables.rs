@@ -124,6 +124,17 @@ fn node_may_mask_a_restarting_owner_only_at_the_end_of_a_long_pause() {
 }
 
 #[test]
+fn stop_may_keep_the_previous_metadata_only_if_its_owner_is_full() {
+    for (full_node, expected) in [(OWNER, &[][..]), (OBSERVER, &[Promise::Answers])] {
+        let mut scenario = Scenario::new(false);
+        scenario.add_fault_on_nodes(40.0, 60.0, FaultKind::FullTable, vec![full_node.into()]);
+        let stamp = scenario.write(45.0, Some(State::Stopped));
+        scenario.add(OBSERVER, 46.0, Event::ShorterMetadata { key: scenario.key, stamp });
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
 fn full_table_may_keep_a_last_known_route_but_no_fresh_one_and_none_past_a_stop() {
     for (state, is_fresh, is_violation) in
         [(RUNNING, false, false), (RUNNING, true, true), (Some(State::Stopped), false, true), (None, false, true)]
