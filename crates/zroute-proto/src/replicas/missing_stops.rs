@@ -31,7 +31,10 @@ impl ReplicaStore {
     pub(crate) fn find_own_stop_end(&self, env: &Environment) -> u64 {
         let rows = self.get_own_table(env).iter_rows(env.own_index);
         let row_ends = rows.filter(|row| !Change::from(*row).is_routable()).map(|row| row.version + 1);
-        let last_delete = self.members[env.own_index].replica.history.get_deletes().get_last_delete();
-        row_ends.fold(if last_delete == 0 { 0 } else { last_delete + 1 }, u64::max)
+        let history = &self.members[env.own_index].replica.history;
+        // An earlier release's bound on its deletes can exceed all its versions, so that no replica would cover it.
+        let last_delete = history.get_deletes().get_last_delete();
+        let delete_end = if last_delete == 0 { 0 } else { (last_delete + 1).min(history.get_seen().get_version_end()) };
+        row_ends.fold(delete_end, u64::max)
     }
 }
