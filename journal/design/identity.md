@@ -33,6 +33,7 @@ No design can do better without a clock, since both orders of two concurrent wri
 | The live boot is a register | It comes from the link record, and the owner's answer confirms it | A reboot then unroutes rows without a write, also on a failed disk |
 | A removal hides at once | It unlists a dead member, and only a new data directory hides rows | The simulator showed fresh empty answers for a live server that was removed across a cut |
 | A removal hides whole writers | It hides the versions that its agent has seen | With whole writers, a write or a drain that was acknowledged after the removal was lost (K340, K351), and K147 and K342 still failed: there the agent knows no writer. A replacement now answers such a removal with a replacement of all rows. K351 and K362 seemed to contradict each other, but differ in whether the replacement knew the drain when it wrote |
+| A new data directory accepts a removal until it is first ready | It also accepts a later one that names none of its writers | Otherwise peers that had missed the removal gave a new server the removed rows, drain and mutes for good (K360, K361) |
 | A writer starts one above the highest version seen | It also starts above the Unix time in microseconds, up to 2^52 | In the audit's cold start, an owner lost every copy, and its next write got version 4 after 3,442: 8,432 violations of P2 and 454 of P6. With the floor there are none. A first version takes 8 bytes again, as in 0.3.0 |
 | 65,535 writers | 8,192 | A head has one range for each writer, and a set has at most 16,384 |
 

@@ -44,7 +44,7 @@ A mute is now a write, which needs a ready agent. So the names in `muted.json` c
 
 The first rule ignored the file if the name had a writer that the log lacked. `backup_revives_mute_lifted_before_upgrade.py` failed with it: a server that
 has no mute and writes nothing has no writer, so its backup looked current. The import now always ends with an entry for the node's own name,
-which peers replicate. That also removed the comparison of writer counts. A backup still revives a mute if every holder of that entry is out of reach during the start (K485).
+which peers replicate. That also removed the comparison of writer counts. A backup still revived a mute if every holder of that entry was out of reach during the start, so its mutes now yield to that entry (K485).
 
 ## Wrong guess
 

@@ -36,6 +36,9 @@ pub enum Write {
         /// The new value.
         is_muted: bool,
     },
+    /// Imports the mute of this name from a backup of an earlier release. It ends with any [`Self::Mute`] of that name
+    /// or of the node's own, also with one that the node recovers later.
+    BackupMute(String),
 }
 
 /// A failed write or sync of the log.

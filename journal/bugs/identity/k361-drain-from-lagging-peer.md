@@ -2,19 +2,14 @@
 
 **Found by** a model that checked histories of clients' requests.
 
-**Symptom.** A drained server with a mute is removed while two peers are cut off. A new host starts under its name as the cut ends, and is drained and has that mute.
+**Symptom.** A drained server with a mute is removed while some peers are cut off. A new host starts under its name among those, and is drained and has that mute.
 
-**Cause.** The start adopted both from a nearer peer's entry, which lacked the removal. The removal then found the drain state equal to the removed one, and kept it.
+**Cause.** The start recovered both from a peer that lacked the removal, and revoked the removal when it came.
 
-**Fix of the drain.** A start remembers its disk's drain state, and returns to it when a new removal covers the adopted one. It has no cost.
+**Earlier attempt, with epochs.** A start remembered its disk's drain and mutes, and returned to them when a removal covered the adopted ones. That failed if the removal
+came after the first epoch, or if the clocks did not put the mutes over 1 s before it.
 
-**Fix of the mutes.** A start remembers its disk's mutes too. Before its first epoch, a replacement returns to them if the adopted ones
-[precede the removal](k362-heal-drains-replacement.md). Mutes and unmutes that it has accepted meanwhile stay. It has no further cost.
+**Fix.** The drain and the mutes are entries of a writer, and a removal hides them with its rows. The fix of [K360](k360-removed-rows-from-nearer-peer.md) accepts a late one.
+A drain or mute that a client repeats on the new host takes a version, and stays.
 
-Reverting when the removal arrives was rejected by reasoning: a lagging peer may send a removal that the server has since revoked.
-
-**What remains.** Since the fix of [K360](k360-removed-rows-from-nearer-peer.md) is reverted, a start that has recovered a lagging peer's copy revokes the removal, and keeps the mutes.
-From the code: they also stay if the removal arrives after the first epoch, if the clocks do not put them over 1 s before it, or if the start
-stores them with a client's mute and then restarts.
-
-**Test.** `tests/faults/identity/replacement_inherits_drain_from_lagging_peer.py` is expected to fail. With `--no-mute` it holds, and failed without the fix of the drain.
+**Tests.** `replacement_keeps_mutes_after_start_through_lagging_peers.py` failed without the fix. `replacement_inherits_drain_from_lagging_peer.py` has the original race.

@@ -8,8 +8,8 @@ side. The cut ends, and at that moment the name starts with an empty disk. Regio
 Expected: no server lists or routes the removed row.
 """
 
-# case: open K360
-# case: open K360 -- --stop
+# case: fixed K360
+# case: fixed K360 -- --stop
 
 import sys
 import time

@@ -7,7 +7,7 @@ starts under its name among the three and becomes ready. Then the cut ends.
 Expected: after the heal, the new host routes to the instance of the owner that the old server had muted.
 """
 
-# case: open K361
+# case: fixed K361
 
 import time
 

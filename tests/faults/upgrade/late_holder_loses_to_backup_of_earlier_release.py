@@ -8,7 +8,7 @@ Expected: within 10 s of that peer's return the server routes to the owner.
 """
 
 # case: fixed K485
-# case: open K485 -- --delete-tables
+# case: fixed K485 -- --delete-tables
 
 import os
 import signal

@@ -6,7 +6,7 @@ before a stop, without its table and without a reboot. --control upgrades before
 Expected: the stopped instance is no route. It needs ZROUTE_PREVIOUS_BIN_DIR.
 """
 
-# case: open K211
+# case: fixed K211
 
 import os
 import signal

@@ -283,13 +283,6 @@ impl Store {
         }
     }
 
-    /// Sends watchers a delete for each row of `owner`, which stays in the table.
-    pub(crate) fn capture_unlisted_rows(&mut self, owner: OwnerIndex) {
-        if let Some(captured) = &mut self.captured {
-            self.table.iter_rows(owner).for_each(|row| captured.push_change(row.id, Some(row.app), None));
-        }
-    }
-
     /// Like [`Self::write_row`], but always in the table that lookups read.
     #[inline]
     pub(crate) fn write_table_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {

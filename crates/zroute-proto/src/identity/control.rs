@@ -29,7 +29,11 @@ impl ControlChange {
             // The logs of release 0.3.0 have a hexadecimal number there.
             ("*", suffix) => return (suffix.is_empty() || is_label(suffix)).then_some(Self::Replacement),
             (_, "/drain") => SettingKey::Drain,
-            (_, name) => SettingKey::Mute(name.strip_prefix("/mute/").filter(|node| is_label(node))?.into()),
+            (_, path) => match path.rsplit_once('/').filter(|(_, node)| is_label(node))? {
+                ("/mute", node) => SettingKey::Mute(node.into()),
+                ("/backup-mute", node) => SettingKey::BackupMute(node.into()),
+                _ => return None,
+            },
         };
         Some(Self::Setting { key, is_enabled: id.starts_with('+') })
     }
@@ -40,6 +44,7 @@ impl ControlChange {
         match key {
             SettingKey::Drain => format!("{sign}/drain"),
             SettingKey::Mute(node) => format!("{sign}/mute/{node}"),
+            SettingKey::BackupMute(node) => format!("{sign}/backup-mute/{node}"),
         }
     }
 

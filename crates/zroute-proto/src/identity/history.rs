@@ -55,9 +55,8 @@ impl HistoryDelta {
             (deletes.writer == WriterId::LEGACY || registers.iter().all(|version| *version == 0 || is_seen(version)))
                 && deletes.tombstones.keys().all(is_seen)
         };
-        let is_setting_valid = |entry: &SettingEntry| {
-            seen.contains(entry.dot) && !matches!(&entry.key, SettingKey::Mute(node) if !is_label(node))
-        };
+        let is_setting_valid =
+            |entry: &SettingEntry| seen.contains(entry.dot) && entry.key.get_node().is_none_or(is_label);
         self.records.len().max(self.deletes.len()) <= MAX_WRITERS + 1
             && self.count_entries() <= 2 * MAX_REPLICA_TOMBSTONES
             && self.records.iter().all(|record| seen.contains(record.get_dot()))
@@ -96,6 +95,8 @@ pub(crate) struct History {
     deletes: Deletes,
     /// The boot of the owner's running host, as far as this node knows. It is not replicated.
     live_boot_id: u64,
+    /// The owner is dead and removed, which hides all its rows. It is not replicated.
+    is_unlisted: bool,
     /// A leaf lacks a part of its base, or a leaf other than the last writer has a gap.
     has_earlier_gap: bool,
     exceptions: Option<Box<Exceptions>>,
@@ -144,7 +145,7 @@ impl History {
     /// Forgets all that is replicated.
     pub(crate) fn clear(&mut self) {
         let removal = self.get_removal().cloned();
-        *self = Self { live_boot_id: self.live_boot_id, ..Self::default() };
+        *self = Self { live_boot_id: self.live_boot_id, is_unlisted: self.is_unlisted, ..Self::default() };
         removal.inspect(|removal| self.join_removal(removal));
         self.changes = HistoryChanges { has_new_standings: false, has_new_settings: true };
     }
@@ -369,7 +370,7 @@ impl History {
     /// Returns the standing of the only entry of `id`. It has `dot`, and is or repeats the client's write `write_dot`.
     #[inline]
     pub(crate) fn get_standing(&self, id: &str, dot: Dot, write_dot: Dot) -> Standing {
-        if self.is_hidden(write_dot) {
+        if self.is_unlisted || self.is_hidden(write_dot) {
             Standing::Removed
         } else if self.lineage.is_forked() && self.may_be_deleted(id, dot, write_dot) {
             Standing::Conflict
@@ -433,6 +434,14 @@ impl History {
         self.changes.has_new_standings |= std::mem::replace(&mut self.live_boot_id, boot_id) != boot_id;
     }
 
+    pub(crate) fn is_unlisted(&self) -> bool {
+        self.is_unlisted
+    }
+
+    pub(crate) fn set_unlisted(&mut self, is_unlisted: bool) {
+        self.changes.has_new_standings |= std::mem::replace(&mut self.is_unlisted, is_unlisted) != is_unlisted;
+    }
+
     #[inline]
     pub(crate) fn is_hidden(&self, dot: Dot) -> bool {
         self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot))
@@ -484,12 +493,23 @@ impl History {
         self.exceptions.iter().flat_map(|rare| rare.settings.iter_entries())
     }
 
-    /// Iterates over the names that the owner has muted. Concurrent mutes repeat one.
-    pub(crate) fn iter_muted_nodes(&self) -> impl Iterator<Item = Box<str>> {
-        self.iter_settings().filter_map(|entry| match entry.key {
-            SettingKey::Mute(node) if entry.is_enabled && !self.is_setting_hidden(entry.dot) => Some(node),
-            _ => None,
-        })
+    /// Iterates over the names that the owner, whose name is `owner_name`, has muted. Concurrent mutes repeat one.
+    pub(crate) fn iter_muted_nodes(&self, owner_name: &str) -> impl Iterator<Item = Box<str>> {
+        let is_overridden_by = |node: &str| !self.get_setting_writes(&SettingKey::Mute(node.into())).is_empty();
+        let enabled = self.iter_settings().filter(|entry| entry.is_enabled && !self.is_setting_hidden(entry.dot));
+        let muted = enabled.filter_map(move |entry| match entry.key {
+            SettingKey::Drain => None,
+            SettingKey::Mute(node) => Some(node),
+            SettingKey::BackupMute(node) => (!is_overridden_by(&node) && !is_overridden_by(owner_name)).then_some(node),
+        });
+        muted.filter(move |node| **node != *owner_name)
+    }
+
+    /// Returns whether a client or an import has written the mute of `node`.
+    pub(crate) fn has_mute_entry(&self, node: &str) -> bool {
+        [SettingKey::Mute, SettingKey::BackupMute]
+            .iter()
+            .any(|key| !self.get_setting_writes(&key(node.into())).is_empty())
     }
 
     /// Returns a hash of what decides routes besides the rows. Replicas with equal dots nearly always agree on it.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::dots::{Dot, DotRange, WriterId};
+use super::lineage::Lineage;
 use crate::encoding::encode_into;
 
 /// The most writers that a removal names, which keeps a link record within its limit.
@@ -66,6 +67,15 @@ impl Removal {
     /// Returns whether the member is removed by an agent that knew none of its changes, as after a reboot.
     pub(crate) fn is_blind(&self) -> bool {
         self.is_active() && self.writers.values().all(|writer| writer.get_state() != REQUESTED)
+    }
+
+    /// Returns whether all its writers start below `version`. The operator's agent then knew no writer that starts at
+    /// `version`, since a removal names the last writers, and each starts above its whole base.
+    pub(crate) fn is_before_version(&self, version: u64, lineage: &Lineage) -> bool {
+        let is_before = |(&id, writer): (&WriterId, &WriterRemoval)| {
+            lineage.find_record(id).map_or(writer.version_end <= version, |record| record.start < version)
+        };
+        self.writers.iter().all(is_before)
     }
 
     #[inline]

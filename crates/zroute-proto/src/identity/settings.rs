@@ -15,6 +15,18 @@ pub enum SettingKey {
     Drain,
     /// The server neither routes nor lists the rows of the owner with this name.
     Mute(Box<str>),
+    /// A backup of an earlier release has that mute. It counts until that name or the server's own has a [`Self::Mute`].
+    BackupMute(Box<str>),
+}
+
+impl SettingKey {
+    /// Returns the muted name.
+    pub(crate) fn get_node(&self) -> Option<&str> {
+        match self {
+            Self::Drain => None,
+            Self::Mute(node) | Self::BackupMute(node) => Some(node),
+        }
+    }
 }
 
 /// One write of a setting.

@@ -187,6 +187,11 @@ impl Lifecycle {
         self.origin == Origin::RestoredDisk
     }
 
+    /// Returns whether the disk is restored, and a fleet that has run on without it has no trace of this node's name.
+    pub(crate) fn has_backup_of_purged_name(&self) -> bool {
+        self.has_restored_disk() && !self.has_predecessor && !self.has_latest_membership()
+    }
+
     /// Returns the address at which peers report this node's name as alive, while the start waits for that to end.
     pub(crate) fn get_conflicting_address(&self) -> Option<SocketAddr> {
         self.name_check.get_conflicting_address()

@@ -38,6 +38,7 @@ impl CheckpointWriter {
         store: &Store,
         node: &str,
         next_writer: Option<WriterRecord>,
+        directory_start: u64,
         process: ProcessStamp,
     ) -> Self {
         let mut ids = String::new();
@@ -52,7 +53,8 @@ impl CheckpointWriter {
             (keys.iter().map(|key| key.dot).collect(), replica.history.copy_unseen(&DotSet::default()));
         let snapshot = Snapshot { held, history, ..replica.copy_page(store, &[], &HashMap::default()) };
         let removal = replica.history.get_removal().cloned();
-        let checkpoint = Checkpoint { node: node.into(), snapshot, next_writer, removal, process: Some(process) };
+        let checkpoint =
+            Checkpoint { node: node.into(), snapshot, next_writer, removal, directory_start, process: Some(process) };
         Self { first_frame: Some(checkpoint.into()), ids, keys: keys.into_iter(), replaced_rows: HashMap::default() }
     }
 

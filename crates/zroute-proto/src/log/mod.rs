@@ -55,6 +55,8 @@ pub(crate) struct Checkpoint {
     pub next_writer: Option<WriterRecord>,
     /// The removals of the name that its processes have accepted or revoked.
     pub removal: Option<Removal>,
+    /// No writer of this data directory starts below this version. It is 0 unless the directory has begun without a dot.
+    pub directory_start: u64,
     /// It is `None` in a log of an earlier release.
     pub process: Option<ProcessStamp>,
 }

@@ -89,6 +89,11 @@ impl Replay {
         self.checkpoint.as_ref()?.removal.as_ref()
     }
 
+    /// Returns [`Checkpoint::directory_start`], or 0 without a checkpoint.
+    pub(crate) fn get_directory_start(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.directory_start)
+    }
+
     /// Returns the process that wrote the checkpoint, unless that was of an earlier release.
     pub(crate) fn get_process(&self) -> Option<ProcessStamp> {
         self.checkpoint.as_ref()?.process

@@ -120,6 +120,7 @@ pub(crate) fn decode_checkpoint(format_version: u32, raw: &[u8]) -> Result<Check
         snapshot: snapshot.convert(drain, delete_end)?,
         next_writer: None,
         removal: None,
+        directory_start: 0,
         process: None,
     })
 }

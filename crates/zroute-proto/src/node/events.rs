@@ -82,6 +82,10 @@ impl Node {
                 }
             }
             LifecycleEvent::Established => {
+                // An earlier release has purged any later stops without a trace.
+                if self.lifecycle.has_backup_of_purged_name() {
+                    self.replicas.unroute_legacy_rows(&mut self.env);
+                }
                 self.with_topology(Topology::mark_established);
                 self.with_writer(LocalWriter::establish);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
@@ -94,6 +98,7 @@ impl Node {
                 }
                 self.topology.schedule_update(&mut self.env);
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
+                self.env.timers.schedule(Timer::Owner, self.env.now);
             }
             LifecycleEvent::Fenced(address) => self.handle_fence(address),
             LifecycleEvent::Published => self.env.events.push_back(Event::Published),

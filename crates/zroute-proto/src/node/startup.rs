@@ -46,6 +46,7 @@ impl Node {
             return Err(StartError::ForeignLog(node.into()));
         }
         let logged_dots = replay.get_snapshot().map(|snapshot| snapshot.seen.clone()).unwrap_or_default();
+        let directory_start = replay.get_directory_start();
         let restored_members = replicas.restore_state(&mut env, replay)?;
         if replicas.get_table_writers().table_id == 0 {
             replicas.get_table_writers_mut().table_id = env.rng.random_range(1..=u64::MAX);
@@ -56,7 +57,7 @@ impl Node {
             env.counters.recovered_snapshots += 1;
             tracing::warn!("recovered changes that the log lacked from the previous table");
         }
-        let writer = LocalWriter::new(!has_log && own_dots.is_empty(), is_disk_behind);
+        let writer = LocalWriter::new((has_log || !own_dots.is_empty()).then_some(directory_start), is_disk_behind);
         let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
         let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
         // A table that has not reached the fleet lacks most members.

@@ -15,7 +15,6 @@ use crate::data::pinned_rows::{PinExpired, PinnedRows};
 use crate::data::replica::Replica;
 use crate::encoding::encode_into;
 use crate::identity::dots::{Dot, DotSet};
-use crate::identity::settings::SettingKey;
 use crate::replicas::{OwnerState, UnroutableReason};
 use crate::wire::{Phase, RecordLink, RegionDistance};
 
@@ -137,14 +136,9 @@ impl MemberView<'_> {
         self.replica.history.get_lineage().is_forked()
     }
 
-    /// Returns the names that the member has muted, in ascending order.
-    pub fn list_muted_nodes(&self) -> BTreeSet<String> {
-        self.replica.history.iter_muted_nodes().map(String::from).collect()
-    }
-
     /// Returns whether the member has ever muted or unmuted `node`.
     pub fn has_mute_entry(&self, node: &str) -> bool {
-        !self.replica.history.get_setting_writes(&SettingKey::Mute(node.into())).is_empty()
+        self.replica.history.has_mute_entry(node)
     }
 }
 

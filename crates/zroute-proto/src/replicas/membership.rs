@@ -204,12 +204,14 @@ impl ReplicaStore {
     /// Handles the return of an owner, which an answer after `valid_from` confirms.
     pub(crate) fn mark_alive(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
         let member = &mut self.members[index];
-        (member.liveness, member.is_purged, member.is_removed) = (Liveness::Alive, false, false);
+        (member.liveness, member.is_purged) = (Liveness::Alive, false);
+        member.replica.history.set_unlisted(false);
         // The duration of a start verifies a reboot only if this node has followed it.
         if !member.replica.history.has_changes_of_live_boot() {
             member.readiness = Readiness::Ready;
         }
         self.require_confirmation(env, index, valid_from);
+        self.publish_history(env, index);
     }
 
     /// Applies the verdict on a dead owner, at its death and at each later update of liveness. A removal takes effect once
@@ -224,13 +226,11 @@ impl ReplicaStore {
         member.liveness = liveness;
         member.has_died |= liveness == Liveness::Dead && member.is_established;
         let has_removal = member.replica.history.get_removal().is_some_and(|removal| removal.is_active());
-        let is_removed = has_removal && (liveness == Liveness::Dead || member.is_removed);
-        if std::mem::replace(&mut member.is_removed, is_removed) != is_removed {
+        let is_removed = has_removal && (liveness == Liveness::Dead || member.is_removed());
+        if member.is_removed() != is_removed {
+            member.replica.history.set_unlisted(is_removed);
             env.timers.schedule(Timer::Contacts, env.now);
-            if is_removed {
-                self.store.capture_unlisted_rows(index);
-                self.queue_row_events(env, index, &Default::default());
-            }
+            self.publish_history(env, index);
         }
         self.update_visibility(env, index);
         if liveness == Liveness::Dead {

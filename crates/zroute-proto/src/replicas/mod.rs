@@ -209,13 +209,13 @@ impl ReplicaStore {
 
     /// Returns a digest of every held row's owner, version and content.
     pub(crate) fn compute_digest(&self) -> u64 {
-        let members = self.iter().filter(|member| member.replica.digest != 0 && !member.is_removed);
+        let members = self.iter().filter(|member| member.replica.digest != 0 && !member.is_removed());
         members.map(|member| hash_pair(member.replica.digest, member.id.0)).fold(0, u64::wrapping_add)
     }
 
     /// Returns the number of rows that no removal hides.
     pub(crate) fn count_listed_rows(&self) -> usize {
-        let count_hidden = |member: &OwnerState| match member.is_removed {
+        let count_hidden = |member: &OwnerState| match member.is_removed() {
             true => self.store.table.get_row_count(member.index),
             false => member.replica.count_hidden_rows(&self.store),
         };

@@ -76,8 +76,6 @@ pub(crate) struct OwnerState {
     pub is_muted: bool,
     /// The rows were forgotten. The record remains for a while, so that the member can return and sync cannot.
     pub is_purged: bool,
-    /// The owner is dead and an operator has removed it. Its rows are kept, but neither it nor they are listed.
-    pub is_removed: bool,
     /// The owner has checked its disk, according to its link record.
     pub is_established: bool,
     /// See [`LinkRecord::last_writer`](crate::wire::LinkRecord::last_writer).
@@ -123,7 +121,6 @@ impl OwnerState {
             state_before_load: None,
             is_muted: false,
             is_purged: false,
-            is_removed: false,
             is_established: false,
             announced_writer: None,
             pending_boot: None,
@@ -145,7 +142,12 @@ impl OwnerState {
 
     /// Returns whether the owner counts as a member of the fleet: it is neither purged nor removed.
     pub(crate) fn is_listed(&self) -> bool {
-        !self.is_purged && !self.is_removed
+        !self.is_purged && !self.is_removed()
+    }
+
+    /// Returns whether the member is dead, and an operator has removed it. Its rows stay, hidden.
+    pub(crate) fn is_removed(&self) -> bool {
+        self.replica.history.is_unlisted()
     }
 
     /// Returns whether an undrain or an unmute may have overtaken changes that the owner committed before it.

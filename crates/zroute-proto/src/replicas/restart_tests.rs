@@ -194,7 +194,8 @@ fn table_that_is_older_than_the_log_hides_its_rows_until_they_are_confirmed() {
     let Fixture { env, replicas, .. } = &receiver.fixture;
     let (own, store) = (&replicas[env.own_index].replica, replicas.get_store());
     let later_process = ProcessStamp { boot_id: BOOT_ID, table_id: 2, started_at: Duration::from_secs(1) };
-    let log = CheckpointWriter::new(own, store, "local", None, later_process).take_page(own, store, 1, [].into_iter());
+    let log =
+        CheckpointWriter::new(own, store, "local", None, 0, later_process).take_page(own, store, 1, [].into_iter());
     let mut receiver = receiver.restart_with_log(replay(&log.encode()).unwrap()).restart();
     assert_eq!(receiver.count_routes(), 0);
     assert!(!receiver.fixture.replicas[receiver.index].is_readable());
@@ -227,7 +228,7 @@ impl Seek for PanickingLog {
 fn table_whose_restore_panics_is_not_resumed_again() {
     let Fixture { mut env, replicas, .. } = Receiver::new([]).fixture;
     let (own, store) = (&replicas[env.own_index].replica, replicas.get_store());
-    let mut checkpoint = CheckpointWriter::new(own, store, "local", None, replicas.get_process_stamp());
+    let mut checkpoint = CheckpointWriter::new(own, store, "local", None, 0, replicas.get_process_stamp());
     let file = Cursor::new(checkpoint.take_page(own, store, 1, [].into_iter()).encode());
     let is_broken = Arc::new(AtomicBool::new(false));
     let log = replay_source(PanickingLog { file, is_broken: is_broken.clone() }).unwrap();

@@ -8,10 +8,9 @@ use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::identity::dots::WriterId;
-use crate::identity::history::HistoryChanges;
+use crate::identity::history::{HistoryChanges, HistoryDelta};
 use crate::identity::lineage::WriterRecord;
 use crate::identity::removal::Removal;
-use crate::identity::settings::SettingKey;
 use crate::timers::{NEVER, Time, Timer};
 
 impl ReplicaStore {
@@ -73,10 +72,10 @@ impl ReplicaStore {
         if own.is_loading {
             return;
         }
-        let has_entry = |node: &str| !own.history.get_setting_writes(&SettingKey::Mute(node.into())).is_empty();
+        let has_entry = |node: &str| own.history.has_mute_entry(node);
         let imported = self.imported_mutes.iter().filter(|node| !has_entry(node) && !has_entry(&env.config.node));
         let imported = imported.map(|node| NodeId::from_name(node));
-        let muted = own.history.iter_muted_nodes().map(|node| NodeId::from_name(&node)).chain(imported);
+        let muted = own.history.iter_muted_nodes(&env.config.node).map(|node| NodeId::from_name(&node)).chain(imported);
         let muted: HashSet<_> = muted.filter(|id| *id != env.id).collect();
         if muted == self.muted {
             return;
@@ -120,6 +119,17 @@ impl ReplicaStore {
         let writers = rows.chain(settings).chain(legacy).chain(leaves);
         previous.remove_member(writers.map(|id| (id, replica.get_seen().get_writer_end(id))));
         previous
+    }
+
+    /// Makes this node's rows of an earlier release unroutable until they are written again, like those of an earlier boot.
+    pub(crate) fn unroute_legacy_rows(&mut self, env: &mut Environment) {
+        let (index, history) = (env.own_index, &mut self.members[env.own_index].replica.history);
+        let Some(mut legacy) = history.get_legacy() else { return };
+        legacy.epoch.min_routable_version = history.get_seen().get_writer_end(WriterId::LEGACY);
+        if history.insert_writers(&HistoryDelta { legacy: Some(legacy), ..HistoryDelta::default() }) {
+            self.save_replica(index);
+            self.publish_history(env, index);
+        }
     }
 
     /// Adds writers of an owner, and applies the transactions that have waited for them.

@@ -181,7 +181,14 @@ impl LocalWriter {
             let (next_writer, process) = (self.identity.pending_record.clone(), cx.replicas.get_process_stamp());
             let mut pages = match write.pages.take() {
                 Some((pages, merge_count)) if merge_count == self.recovery.merge_count => pages,
-                _ => CheckpointWriter::new(replica, store, &config.node, next_writer, process),
+                _ => CheckpointWriter::new(
+                    replica,
+                    store,
+                    &config.node,
+                    next_writer,
+                    self.identity.directory_start,
+                    process,
+                ),
             };
             preserve_replaced_rows(&mut pages, cx, &self.unapplied, &self.log.unsynced_versions);
             let content = pages.take_page(replica, store, config.page_limits.max_page_bytes, transactions);

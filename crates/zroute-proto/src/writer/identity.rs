@@ -46,9 +46,10 @@ pub(super) struct Identity {
     pub first_process_version: u64,
     /// No write is planned until all planned ones are applied.
     pub must_drain_writes: bool,
-    /// The process has started with an empty data directory and no table, and has not been fresh. It takes a removal of
-    /// its name for that of a server which it replaces.
-    pub is_replacement: bool,
+    /// The process has started with an empty data directory and no table, and has not been fresh.
+    pub is_first_start: bool,
+    /// See [`Checkpoint::directory_start`](crate::log::Checkpoint::directory_start).
+    pub directory_start: u64,
     /// Encoded changes by which this node repairs its rows on its own authority. They precede any further write.
     pub repairs: Vec<u8>,
     /// The next repair is the marker of a replacement of all rows.
@@ -132,6 +133,7 @@ impl LocalWriter {
         // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
         record.start = record.start.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION));
         (self.identity.writer, self.identity.start) = (id, record.start);
+        self.identity.directory_start = self.identity.directory_start.min(record.start);
         (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
         cx.replicas.get_table_writers_mut().min_repeat_version.get_or_insert(record.start);
         (self.identity.pending_record, self.log.needs_checkpoint) = (Some(record), true);
@@ -166,6 +168,26 @@ impl LocalWriter {
         self.writer_events.push_back(WriterEvent::Announced(Notice::WriterCreated { owner: cx.env.id, record }));
     }
 
+    /// Announces the first writer of a data directory that serves an earlier one's rows or settings, without waiting for
+    /// a write. A removal of this directory then names that writer, and so differs from a late one of its predecessor.
+    fn announce_data_directory(&mut self, cx: &mut Context<'_>) {
+        let (index, own_name) = (cx.env.own_index, &cx.env.config.node);
+        let history = &cx.replicas[index].replica.history;
+        if cx.state.is_fresh()
+            && self.identity.pending_record.is_some()
+            && !self.identity.has_ended
+            && self.unapplied.is_empty()
+            && history.get_seen().get_version_end() <= self.identity.directory_start
+            && (history.is_drained()
+                || history.iter_muted_nodes(own_name).next().is_some()
+                || cx.replicas.get_store().iter_rows(index, |_| true).any(|row| row.standing != Standing::Removed))
+        {
+            self.record_assigned_versions(cx);
+            self.announce_writer(cx);
+            self.log.needs_checkpoint = true;
+        }
+    }
+
     /// Ends the current writer. Unless `keeps_repeats`, the next write of each row takes a version.
     pub(super) fn end_writer(&mut self, cx: &mut Context<'_>, keeps_repeats: bool) {
         self.identity.has_ended = true;
@@ -191,7 +213,8 @@ impl LocalWriter {
         if cx.state.get_phase() == Phase::Joining {
             return false;
         }
-        self.identity.is_replacement &= !cx.state.is_fresh();
+        self.identity.is_first_start &= !cx.state.is_fresh();
+        self.announce_data_directory(cx);
         self.schedule_merge(cx);
         self.schedule_hidden_row_expiry(cx);
         if !self.identity.must_drain_writes && !self.is_awaiting_drained_writes(cx.env.now) {
@@ -284,15 +307,17 @@ impl LocalWriter {
 
     /// Joins a `removal` of this node's name, and ends it. Returns the name's removals if they have changed.
     pub(crate) fn join_removal(&mut self, cx: &mut Context<'_>, removal: &Removal) -> Option<Removal> {
-        let mut own = cx.replicas[cx.env.own_index].replica.history.get_removal().cloned().unwrap_or_default();
-        let (is_replacement, is_new) =
-            (self.identity.is_replacement && !cx.state.is_fresh(), removal.sequence > own.sequence);
+        let history = &cx.replicas[cx.env.own_index].replica.history;
+        let (mut own, lineage) = (history.get_removal().cloned().unwrap_or_default(), history.get_lineage());
+        let (is_first_start, is_new) =
+            (self.identity.is_first_start && !cx.state.is_fresh(), removal.sequence > own.sequence);
+        // An agent that has not known this data directory has removed its predecessor.
+        let is_replacement = is_first_start || removal.is_before_version(self.identity.directory_start, lineage);
         own.join_as_owner(removal, is_replacement).then_some(())?;
         // Such a removal names nothing to hide, so any rows that an absent peer brings later become conflicts.
-        self.identity.needs_replacement_marker |= is_replacement && is_new && removal.is_blind();
+        self.identity.needs_replacement_marker |= is_first_start && is_new && removal.is_blind();
         // A removal can name a writer of this very process, which has certainly outlived it.
         let table_id = cx.replicas.get_process_stamp().table_id;
-        let lineage = cx.replicas[cx.env.own_index].replica.history.get_lineage();
         own.restore_writers(|id| lineage.find_record(id).is_some_and(|record| record.table_id == table_id));
         cx.replicas.join_removal(cx.env, cx.env.own_index, &own);
         self.log.needs_checkpoint |= cx.state.get_phase() != Phase::Joining;

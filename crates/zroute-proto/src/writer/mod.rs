@@ -138,16 +138,17 @@ impl Write {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Changes(changes) | Self::Replace(changes) | Self::Stop(changes) => changes.encoded.len(),
-            Self::Drain(_) | Self::Mute { .. } => 0,
+            Self::Drain(_) | Self::Mute { .. } | Self::BackupMute(_) => 0,
         }
     }
 }
 
 impl LocalWriter {
-    /// `is_replacement` tells whether the process has neither a log nor a table with a dot of its name.
-    pub(crate) fn new(is_replacement: bool, is_disk_behind: bool) -> Self {
+    /// `directory_start` is that of the log. It is `None` if there is neither a log nor a table with a dot of the name.
+    pub(crate) fn new(directory_start: Option<u64>, is_disk_behind: bool) -> Self {
         let mut writer = Self::default();
-        (writer.identity.is_replacement, writer.recovery.is_disk_behind) = (is_replacement, is_disk_behind);
+        (writer.identity.is_first_start, writer.recovery.is_disk_behind) = (directory_start.is_none(), is_disk_behind);
+        writer.identity.directory_start = directory_start.unwrap_or(u64::MAX);
         writer
     }
 

@@ -191,6 +191,11 @@ impl LocalWriter {
                     self.plan_setting(cx, queued, key, is_muted);
                     continue;
                 }
+                Write::BackupMute(node) => {
+                    let key = SettingKey::BackupMute(node.as_str().into());
+                    self.plan_setting(cx, queued, key, true);
+                    continue;
+                }
             };
             // The end of a partial plan also ends the step, so that verdicts get a turn before the next one.
             change_count += if self.plan.is_some() { MAX_ATOMIC_CHANGES } else { changes.change_count };

@@ -1,14 +1,15 @@
 //! Moves the mutes of releases 0.1.0 to 0.3.0 from their file into the log, and then deletes the file.
 //!
 //! They apply from the start, and a name that has a mute entry keeps it. An entry for the node's own name marks the import
-//! as complete. Peers replicate that, so the file of a later restored backup is ignored.
+//! as complete. Peers replicate that, so the file of a later restored backup is ignored. If that entry arrives only
+//! after the backup's import, it ends the backup's mutes.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::spawn_blocking;
-use zroute_proto::{Node, NodeId, Write, parse_label};
+use zroute_proto::{Contacts, Node, NodeId, Write, parse_label};
 
 use super::data_directory::is_file_damaged;
 use super::{Agent, DataDirectory, Driver};
@@ -21,11 +22,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct MuteImport {
     nodes: Vec<String>,
+    is_backup: bool,
 }
 
 impl MuteImport {
-    /// Returns `None` if `directory` has no mutes of an earlier release.
-    pub(super) fn load(directory: &DataDirectory) -> anyhow::Result<Option<Self>> {
+    /// Returns `None` if `directory` has no mutes of an earlier release. `contacts` are those that it has stored.
+    pub(super) fn load(directory: &DataDirectory, contacts: Option<&Contacts>) -> anyhow::Result<Option<Self>> {
         let nodes = match directory.load_state::<Vec<String>>(MUTED_FILE) {
             Err(error) if is_file_damaged(&error) => {
                 tracing::warn!(error = ?format!("{error:#}"), "the mutes of the earlier release are lost");
@@ -34,7 +36,8 @@ impl MuteImport {
             result => result?,
         };
         let parse_names = |nodes: Vec<String>| nodes.iter().filter_map(|node| parse_label(node).ok()).collect();
-        Ok(nodes.map(|nodes| Self { nodes: parse_names(nodes) }))
+        let is_backup = contacts.is_none_or(|contacts| contacts.is_copy);
+        Ok(nodes.map(|nodes| Self { nodes: parse_names(nodes), is_backup }))
     }
 
     pub(super) fn apply_mutes(&self, node: &mut Node) {
@@ -51,9 +54,11 @@ impl MuteImport {
             return is_complete;
         }
         let nodes = self.nodes.iter().filter(|node| **node != own_name && !own.has_mute_entry(node));
-        let mut writes = Vec::from_iter(nodes.map(|node| Write::Mute { node: node.clone(), is_muted: true }));
+        let create_write =
+            |node, is_muted| if self.is_backup { Write::BackupMute(node) } else { Write::Mute { node, is_muted } };
+        let mut writes = Vec::from_iter(nodes.map(|node| create_write(node.clone(), true)));
         if writes.is_empty() {
-            writes.push(Write::Mute { node: own_name, is_muted: false });
+            writes.push(create_write(own_name, false));
         }
         writes.into_iter().for_each(|write| driver.submit_write(write, Box::new(drop)));
         false

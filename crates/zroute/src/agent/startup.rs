@@ -87,7 +87,7 @@ impl PreparedAgent {
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let contacts = directory.load_contacts()?;
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
-        let mute_import = MuteImport::load(&directory)?;
+        let mute_import = MuteImport::load(&directory, contacts.as_ref())?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
         wait_for_moved_table(&directory, &table_path, boot_id);

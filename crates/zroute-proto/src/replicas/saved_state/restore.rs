@@ -75,10 +75,12 @@ fn restore_replica(
     index: OwnerIndex,
     saved: SavedReplica,
     base: &SavedBase,
+    is_dead: bool,
 ) -> Option<Replica> {
     let mut replica = Replica::new(owner, index);
     replica.history.set_live_boot_id(base.live_boot_id);
     base.removal.iter().for_each(|removal| replica.history.join_removal(removal));
+    replica.history.set_unlisted(is_dead && base.removal.as_ref().is_some_and(Removal::is_active));
     if base.is_loading {
         base.state_before_load.as_ref().is_none_or(|backup| backup.is_intact(&store.table, index)).then_some(())?;
         replica.clear(store);
@@ -184,7 +186,8 @@ impl ReplicaStore {
     fn restore_own_rows(&mut self, env: &mut Environment, replay: Replay) -> Result<(), StartError> {
         let index = env.own_index;
         let (state, saved) = (load_owner(&self.store.table, index), SavedReplica::load(&self.store.table, index));
-        let mut shown = saved.and_then(|(saved, base)| restore_replica(&mut self.store, env.id, index, saved, &base));
+        let mut shown =
+            saved.and_then(|(saved, base)| restore_replica(&mut self.store, env.id, index, saved, &base, false));
         shown.iter_mut().for_each(|replica| complete_own_transactions(replica, &mut self.store));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
@@ -227,7 +230,7 @@ impl ReplicaStore {
             state.is_monotonic &= saved.as_ref().is_some_and(|(_, base)| base.has_shown_rows());
             let (saved, base) =
                 saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(Default::default))?;
-            Some((restore_replica(&mut self.store, id, index, saved, &base)?, state, base))
+            Some((restore_replica(&mut self.store, id, index, saved, &base, state.death.is_some())?, state, base))
         });
         let table = &mut self.store.table;
         let Some((replica, state, base)) = restored else {
@@ -263,7 +266,6 @@ impl ReplicaStore {
         (member.is_established, member.announced_writer) = (record.is_established, record.last_writer);
         (member.is_muted, member.is_unmute_pending, member.has_died) =
             (self.muted.contains(&id), state.is_unmute_pending, state.has_died);
-        member.is_removed = liveness == Liveness::Dead && base.removal.as_ref().is_some_and(Removal::is_active);
         member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
         member.unfinished_merge = base.unfinished_merge.filter(|_| !base.is_loading);
         member.visibility = Visibility {
