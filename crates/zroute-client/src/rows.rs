@@ -25,11 +25,13 @@ pub enum State {
     Draining,
     /// Not serving.
     Stopped,
+    /// Not serving, and ready to be started by a request.
+    Suspended,
 }
 
 impl State {
-    /// All states, in life-cycle order.
-    pub const ALL: [Self; 4] = [Self::Starting, Self::Running, Self::Draining, Self::Stopped];
+    /// All states.
+    pub const ALL: [Self; 5] = [Self::Starting, Self::Running, Self::Draining, Self::Stopped, Self::Suspended];
 
     /// Returns the name that the API uses.
     pub const fn as_str(self) -> &'static str {
@@ -38,6 +40,7 @@ impl State {
             Self::Running => "running",
             Self::Draining => "draining",
             Self::Stopped => "stopped",
+            Self::Suspended => "suspended",
         }
     }
 }
@@ -47,7 +50,7 @@ impl FromStr for State {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let state = Self::ALL.into_iter().find(|state| state.as_str().eq_ignore_ascii_case(text));
-        state.ok_or("expected starting, running, draining or stopped")
+        state.ok_or("expected starting, running, draining, stopped or suspended")
     }
 }
 
@@ -102,6 +105,12 @@ pub struct Row {
     /// At most 1 KiB of keys and values.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub metadata: BTreeMap<String, String>,
+    /// Up to 32 domains of the app, such as `shop.example.com` or `*.example.org`, of 1 KiB in all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
+    /// Up to 16 further ports on the row's IP address, by names of up to 15 bytes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ports: BTreeMap<String, u16>,
     /// The row is unroutable this long after its last write, 1 to 86,400. Repeating the write renews it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_seconds: Option<u32>,
@@ -115,7 +124,7 @@ const fn get_default_weight() -> u16 {
 }
 
 impl Row {
-    /// Creates a running instance with the default weight, and no metadata, lease or check.
+    /// Creates a running instance with the default weight, and no optional field.
     pub fn new(id: impl Into<String>, app: impl Into<String>, address: SocketAddr) -> Self {
         let (id, app) = (id.into(), app.into());
         Self {
@@ -125,6 +134,8 @@ impl Row {
             state: State::Running,
             weight: DEFAULT_WEIGHT,
             metadata: BTreeMap::new(),
+            hosts: Vec::new(),
+            ports: BTreeMap::new(),
             ttl_seconds: None,
             check: None,
         }
@@ -211,6 +222,12 @@ pub struct Route {
     pub weight: u16,
     /// The metadata that the owner wrote.
     pub metadata: BTreeMap<String, String>,
+    /// The domains of the app, in ascending order. Routes omit them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
+    /// The named ports.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ports: BTreeMap<String, u16>,
     /// The duration of the lease. Routes omit it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_seconds: Option<u32>,
@@ -226,8 +243,8 @@ pub struct Route {
 }
 
 impl From<Route> for Row {
-    fn from(Route { id, app, address, state, weight, metadata, ttl_seconds, check, .. }: Route) -> Self {
-        Self { id, app, address, state, weight, metadata, ttl_seconds, check }
+    fn from(Route { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check, .. }: Route) -> Self {
+        Self { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check }
     }
 }
 
@@ -276,6 +293,6 @@ pub struct InstanceFilter {
     pub node: Option<String>,
     /// The owner's region.
     pub region: Option<String>,
-    /// `starting`, `running`, `draining` or `stopped`.
+    /// `starting`, `running`, `draining`, `stopped` or `suspended`.
     pub state: Option<String>,
 }

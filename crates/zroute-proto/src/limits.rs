@@ -8,6 +8,16 @@ use crate::rate_limiter::Rate;
 pub const MAX_LABEL_BYTES: usize = 63;
 /// Largest sum of a row's metadata key and value lengths.
 pub const MAX_METADATA_BYTES: usize = 1024;
+/// Longest host name.
+pub const MAX_HOST_BYTES: usize = 253;
+/// Largest number of a row's hosts.
+pub const MAX_ROW_HOSTS: usize = 32;
+/// Largest sum of the lengths of a row's hosts.
+pub const MAX_ROW_HOST_BYTES: usize = 1024;
+/// Largest number of a row's named ports.
+pub const MAX_ROW_PORTS: usize = 16;
+/// Longest name of a port, as in RFC 6335.
+pub const MAX_PORT_NAME_BYTES: usize = 15;
 /// Largest number of changes in a transaction.
 pub const MAX_TRANSACTION_CHANGES: usize = 250_000;
 /// Largest encoded size of a transaction's changes, before compression.

@@ -12,7 +12,7 @@ use crate::{
 pub(crate) const MAX_LABEL_BYTES: usize = 63;
 
 /// The text, zero padding, and the length in the last byte.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(align(8))]
 pub(crate) struct Label([u8; MAX_LABEL_BYTES + 1]);
 

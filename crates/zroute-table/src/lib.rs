@@ -32,6 +32,7 @@
 //! | Several instances with their metadata, nearest first | [`Reader::lookup`] |
 //! | The same without allocation, for one region or in a stable order | [`Reader::lookup_into`] |
 //! | Either, by region, ID or metadata, or in the order of a key | [`Reader::pick_selected`], [`Reader::lookup_selected_into`] |
+//! | The app of a `Host` header | [`Reader::resolve_host`] |
 //! | Polling for changes | [`Reader::get_table_stamp`], [`Reader::get_app_stamp`] |
 //! | The apps | [`Reader::list_apps`] |
 //!
@@ -49,6 +50,7 @@
 mod error;
 mod label;
 mod layout;
+mod metadata;
 mod reader;
 mod row;
 #[allow(unsafe_code)]
@@ -58,9 +60,10 @@ mod writer;
 
 pub use error::{CapacityError, LookupError, OpenError};
 pub use layout::{ID_RANK_COUNT, boot_clock::read_boot_clock, compute_id_rank};
+pub use metadata::MetadataParts;
 pub use reader::{
-    Freshness, Instance, InstanceBuffer, InstanceRef, LastKnownReader, MAX_EXCLUDED_ROUTES, Order, Query, Reader,
-    Route, STALE_TIMEOUT, Scope, Selection,
+    AppName, Freshness, HostMatch, Instance, InstanceBuffer, InstanceRef, LastKnownReader, MAX_EXCLUDED_ROUTES, Order,
+    Query, Reader, Route, STALE_TIMEOUT, Scope, Selection,
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,

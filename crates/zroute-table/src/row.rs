@@ -8,7 +8,7 @@ pub const MAX_OWNERS: usize = 16_384;
 pub const MAX_REGIONS: usize = 255;
 /// The most rows in a table.
 pub const MAX_ROWS: usize = (1 << 24) - 1;
-/// The longest encoded metadata of a row.
+/// The longest [`Row::metadata`].
 pub const MAX_METADATA_BYTES: usize = 4096;
 /// The longest [`Row::health`].
 pub const MAX_HEALTH_BYTES: usize = 240;
@@ -27,11 +27,13 @@ pub enum State {
     Draining = 2,
     /// Not running.
     Stopped = 3,
+    /// Not running, and ready to be started by a request.
+    Suspended = 4,
 }
 
 impl State {
     /// Every state, indexed by its discriminant.
-    pub const ALL: [Self; 4] = [Self::Starting, Self::Running, Self::Draining, Self::Stopped];
+    pub const ALL: [Self; 5] = [Self::Starting, Self::Running, Self::Draining, Self::Stopped, Self::Suspended];
 
     /// Returns the name that the API uses.
     pub fn as_str(self) -> &'static str {
@@ -40,7 +42,25 @@ impl State {
             Self::Running => "running",
             Self::Draining => "draining",
             Self::Stopped => "stopped",
+            Self::Suspended => "suspended",
         }
+    }
+
+    /// Returns whether an instance in this state is about to run, or can be started.
+    #[inline]
+    pub fn is_startable(self) -> bool {
+        matches!(self, Self::Starting | Self::Suspended)
+    }
+
+    /// Returns whether a change from `previous` to this state is a step of a stop: draining, suspended, stopped.
+    pub fn continues_stop(self, previous: Self) -> bool {
+        let get_step = |state| match state {
+            Self::Starting | Self::Running => 0,
+            Self::Draining => 1,
+            Self::Suspended => 2,
+            Self::Stopped => 3,
+        };
+        get_step(self) > get_step(previous)
     }
 }
 
@@ -70,6 +90,11 @@ impl HealthVerdict {
     #[inline]
     pub(crate) fn is_serving_in(self, state: State) -> bool {
         state == State::Running && self == Self::Healthy
+    }
+
+    #[inline]
+    pub(crate) fn is_indexed_in(self, state: State) -> bool {
+        self.is_serving_in(state) || state.is_startable()
     }
 }
 
@@ -106,7 +131,7 @@ pub struct Row<'a> {
     pub state: State,
     /// The share of picks, relative to the app's other instances in the region; at least 1.
     pub weight: u16,
-    /// The postcard encoding of a `BTreeMap<String, String>`, or no bytes for an empty map.
+    /// The metadata, hosts and ports, as [`MetadataParts`](crate::MetadataParts) encodes them. Without any it has no bytes.
     pub metadata: &'a [u8],
     /// No bytes for a row with neither a lease nor a check. Otherwise a [`HealthVerdict`], and then opaque bytes.
     pub health: &'a [u8],
@@ -125,6 +150,12 @@ impl Row<'_> {
     #[inline]
     pub fn is_serving(&self) -> bool {
         HealthVerdict::decode(self.health).is_serving_in(self.state) && self.standing == Standing::Current
+    }
+
+    /// Returns whether the row is serving, or startable and current. Either needs space in a trie.
+    #[inline]
+    pub fn is_indexed(&self) -> bool {
+        HealthVerdict::decode(self.health).is_indexed_in(self.state) && self.standing == Standing::Current
     }
 }
 

@@ -159,6 +159,8 @@ impl RowModel {
             address: SocketAddr::new(self.encode_address(key, stamp).into(), 1024 + (hash >> 50) as u16),
             weight: 1 + (hash >> 8) as u16 % 1000,
             metadata: BTreeMap::from_iter(metadata),
+            hosts: Vec::new(),
+            ports: Default::default(),
             ttl_seconds: None,
             check: None,
         })

@@ -155,7 +155,18 @@ pub(crate) fn push_row(
     let (id, app, address, weight) =
         (&format_id(key), APP_NAMES[app], get_address(key, revision), get_weight(revision));
     let Health { ttl_seconds, check, .. } = health.unwrap_or_default();
-    builder.push_row(Upsert { id, app, address, state, weight, metadata: &metadata, ttl_seconds, check })
+    builder.push_row(Upsert {
+        id,
+        app,
+        address,
+        state,
+        weight,
+        metadata: &metadata,
+        hosts: &[],
+        ports: &[],
+        ttl_seconds,
+        check,
+    })
 }
 
 pub(crate) fn format_id(key: Key) -> String {

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, Row, Standing, State};
+use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, MetadataParts, Row, Standing, State};
 
 use super::decoder::Decoder;
 use super::encoder::append_change;
 use super::health::{Health, validate_health};
+use super::hosts_and_ports::validate_trailer;
 use super::id_set::{ID_BATCH_SIZE, IdBatch, IdSet};
 use super::label::{InvalidLabel, NodeId, is_label};
 use super::tagged_change::TaggedChange;
@@ -46,7 +47,7 @@ pub struct Content<'a> {
     pub state: u8,
     /// Share of traffic within the region.
     pub weight: u16,
-    /// Encoded map with ascending keys. An empty map is an empty slice.
+    /// The metadata with ascending keys, the hosts and the ports, as in [`MetadataParts`]. Without any it is empty.
     #[serde(serialize_with = "serialize_bytes")]
     pub metadata: &'a [u8],
     /// An encoded [`Health`](super::health::Health). A row with neither a lease nor a check has an empty slice.
@@ -158,6 +159,11 @@ impl<'a> Change<'a> {
         })
     }
 
+    /// Returns whether the change writes a row that is routable or startable, which needs space in the table's index.
+    pub(crate) fn is_indexed(&self) -> bool {
+        self.is_routable() || self.content.is_some_and(|content| State::ALL[usize::from(content.state)].is_startable())
+    }
+
     /// Returns the sum of the id, app, metadata and health lengths.
     pub(crate) fn count_bytes(&self) -> usize {
         self.id.len()
@@ -203,7 +209,7 @@ impl<'a> Change<'a> {
             return Err(InvalidChange::new(index, "address", content.address, "expected a port from 1 to 65535"));
         }
         if usize::from(content.state) >= State::ALL.len() {
-            return Err(InvalidChange::new(index, "state", content.state, "expected 0 to 3"));
+            return Err(InvalidChange::new(index, "state", content.state, "expected 0 to 4"));
         }
         if content.weight == 0 {
             return Err(InvalidChange::new(index, "weight", 0, "expected 1 to 65535"));
@@ -211,7 +217,11 @@ impl<'a> Change<'a> {
         if !content.health.is_empty() {
             validate_health(content.health, index)?;
         }
-        match measure_metadata(content.metadata) {
+        let parts = MetadataParts::split(content.metadata);
+        if parts.map.len() != content.metadata.len() {
+            validate_trailer(index, content.metadata, parts)?;
+        }
+        match measure_metadata(parts.map) {
             Some(..=MAX_METADATA_BYTES) => Ok(()),
             Some(size) => {
                 let problem = format!("keys and values may total at most {MAX_METADATA_BYTES} bytes");

@@ -11,6 +11,7 @@ use zroute_table::State;
 
 use super::change::{Change, ChangeIter, Content, InvalidChange, validate_changes};
 use super::health::{Check, Health};
+use super::hosts_and_ports::append_trailer;
 use super::label::{is_label, parse_label};
 use crate::encoding::encode_into;
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
@@ -79,6 +80,10 @@ pub struct Upsert<'a, M = BTreeMap<String, String>> {
     pub weight: u16,
     /// Keys and values for proxies: a map or a list of pairs of strings, in ascending order of key.
     pub metadata: &'a M,
+    /// The domains of the app, in any order.
+    pub hosts: &'a [Cow<'a, str>],
+    /// The names and numbers of further ports, in any order.
+    pub ports: &'a [(Cow<'a, str>, u16)],
     /// The duration of the row's lease.
     pub ttl_seconds: Option<u32>,
     /// The row's check.
@@ -107,7 +112,7 @@ pub struct ChangeSetBuilder {
 }
 
 impl ChangeSetBuilder {
-    /// Like [`Self::push_row`], for a row with neither a lease nor a check.
+    /// Like [`Self::push_row`], for a row without hosts, ports, a lease or a check.
     pub fn push_upsert(
         &mut self,
         id: &str,
@@ -117,18 +122,29 @@ impl ChangeSetBuilder {
         weight: u16,
         metadata: &BTreeMap<String, String>,
     ) -> Result<(), InvalidChange> {
-        self.push_row(Upsert { id, app, address, state, weight, metadata, ttl_seconds: None, check: None })
+        self.push_row(Upsert {
+            id,
+            app,
+            address,
+            state,
+            weight,
+            metadata,
+            hosts: &[],
+            ports: &[],
+            ttl_seconds: None,
+            check: None,
+        })
     }
 
     /// Adds an upsert. Some rules are checked only by [`Self::finish`].
     pub fn push_row(&mut self, row: Upsert<'_, impl Serialize>) -> Result<(), InvalidChange> {
-        let Upsert { id, app, address, state, weight, metadata, ttl_seconds, check } = row;
+        let Upsert { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check } = row;
         let (id, app) = (self.parse_field("id", id)?, self.parse_field("app", app)?);
         if matches!(address, SocketAddr::V6(address) if address.scope_id() != 0) {
             let problem = "a scope id has no meaning on other servers";
             return Err(InvalidChange::new(self.change_count, "address", address, problem));
         }
-        if state < State::Draining {
+        if state == State::Running || state.is_startable() {
             check_address_is_specified(self.change_count, address)?;
         }
         let mut buffer = std::mem::take(&mut self.metadata_buffer);
@@ -137,6 +153,9 @@ impl ChangeSetBuilder {
         if metadata == [0] {
             // An empty map is stored without its length.
             metadata.clear();
+        }
+        if !hosts.is_empty() || !ports.is_empty() {
+            append_trailer(self.change_count, &mut metadata, hosts, ports)?;
         }
         let health = Health { ttl_seconds, check, ..Health::default() }.encode();
         let content = Content { app: &app, address, state: state as u8, weight, metadata: &metadata, health: &health };

@@ -10,6 +10,7 @@ mod decoder;
 mod encoder;
 pub(crate) mod forks;
 pub(crate) mod health;
+mod hosts_and_ports;
 mod id_set;
 mod item_columns;
 pub(crate) mod label;

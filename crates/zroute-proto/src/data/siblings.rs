@@ -208,7 +208,7 @@ impl Replica {
         if stored == Some(row) {
             return true;
         }
-        if (!has_content || row.is_serving()) && !store.try_reserve(self.index, 1, shown.change.count_bytes()) {
+        if (!has_content || row.is_indexed()) && !store.try_reserve(self.index, 1, shown.change.count_bytes()) {
             store.set_standing(self.index, id, Standing::Conflict);
             self.history.changes.has_new_standings = true;
             return false;

@@ -17,7 +17,7 @@ impl Replica {
             let Entry { dot, change, .. } = row.into();
             let standing = change.get_standing(self.history.get_standing(row.id, dot, change.get_write_dot(dot)));
             if standing != row.standing {
-                let is_route = Row { standing, ..row }.is_serving();
+                let is_route = Row { standing, ..row }.is_indexed();
                 route_count += usize::from(is_route);
                 changes.push((row.id.to_owned(), standing, is_route));
             }

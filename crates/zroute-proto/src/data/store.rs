@@ -233,7 +233,7 @@ impl Store {
         }
         let reserve = |table: &mut Writer| match change.content {
             None => Ok(()),
-            Some(_) if change.is_routable() => table.reserve(1, change.count_bytes()),
+            Some(_) if change.is_indexed() => table.reserve(1, change.count_bytes()),
             Some(_) => table.reserve_unrouted_row(change.count_bytes()),
         };
         reserve(table).or_else(|_| {

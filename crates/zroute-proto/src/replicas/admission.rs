@@ -1,7 +1,7 @@
 //! The budgets that an owner's transactions pass before their validation, and its share of the table.
 
 use bytes::Bytes;
-use zroute_table::OwnerIndex;
+use zroute_table::{OwnerIndex, State};
 
 use super::ReplicaStore;
 use crate::data::change::{Change, ChangeIter};
@@ -42,7 +42,10 @@ impl ReplicaStore {
         let is_exempt = |change: Change<'_>| {
             !change.is_routable()
                 && self.store.table.get_row(index, change.id).is_some_and(|row| {
-                    row.is_serving() || change.content.is_none_or(|content| content.state > row.state as u8)
+                    row.is_serving()
+                        || change
+                            .content
+                            .is_none_or(|content| State::ALL[usize::from(content.state)].continues_stop(row.state))
                 })
         };
         ChangeIter(&transaction.changes).all(is_exempt)

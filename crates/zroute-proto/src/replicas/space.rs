@@ -146,11 +146,11 @@ impl ReplicaStore {
                     freed_bytes += previous.map_or(0, |_| record_bytes);
                 }
             }
-            if change.is_routable() && !previous.is_some_and(|previous| previous.is_routable()) {
+            if change.is_indexed() && !previous.is_some_and(|previous| previous.is_routable() && change.is_routable()) {
                 added_bytes += INDEX_OVERHEAD_BYTES;
             }
             has_upsert |= change.content.is_some();
-            has_route |= change.is_routable();
+            has_route |= change.is_indexed();
         }
         table.get_live_bytes() + table.get_held_bytes() + added_bytes + WORKING_BYTES
             <= table.measure_capacity() + freed_bytes

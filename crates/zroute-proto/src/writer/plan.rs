@@ -301,7 +301,9 @@ impl LocalWriter {
         plan.growth.row_count += isize::from(new.row.is_some()) - isize::from(old_row.is_some());
         plan.growth.byte_count += get_size(new.row) - get_size(old_row);
         let is_limited = match (old_row, new.row) {
-            (Some((old_state, _)), Some((state, _))) => state <= old_state || state < State::Draining as u8,
+            (Some((old_state, _)), Some((state, _))) => {
+                !State::ALL[usize::from(state)].continues_stop(State::ALL[usize::from(old_state)])
+            }
             (old_row, _) => old_row.is_none(),
         };
         plan.is_limited |= is_limited;

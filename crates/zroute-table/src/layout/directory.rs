@@ -2,13 +2,36 @@
 //!
 //! A bucket is one cache line: seven slots, and the number of apps that overflowed past it. Slots therefore never move
 //! and need no tombstones. A slot holds the app's 32-bit hash and a [`Link`]; the name itself is in the app's records.
+//!
+//! An app has up to two slots, one for each [`TrieKind`]. The [host index](super::hosts) has a directory of its own.
 
 use super::{Span, trie::Link};
-use crate::{error::ReadResult, shared_memory::Words};
+use crate::{State, error::ReadResult, shared_memory::Words};
 
 pub(crate) const BUCKET_WORDS: usize = 8;
 pub(crate) const BUCKET_SLOTS: usize = 7;
 pub(crate) const EMPTY_SLOT: u64 = 0;
+
+/// Which rows of an app a trie has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TrieKind {
+    Routes,
+    Startable,
+}
+
+impl TrieKind {
+    #[inline]
+    pub(crate) fn from_state(state: State) -> Self {
+        if state.is_startable() { Self::Startable } else { Self::Routes }
+    }
+
+    /// Converts the hash of an app's name to that of its slot, and back. The two slots of an app never have the same
+    /// hash, so a reader that knows only routes never finds a startable row. They nearly always share a bucket.
+    #[inline]
+    pub(crate) fn convert_hash(self, hash: u32) -> u32 {
+        hash ^ self as u32
+    }
+}
 
 pub(crate) fn encode_slot(app_hash: u32, root: Link) -> u64 {
     u64::from(app_hash) << 32 | u64::from(root.0)

@@ -45,7 +45,7 @@ pub(crate) const IS_CHANGING_TOPOLOGY: usize = 14;
 pub(crate) const RENEWAL_CLOCK: usize = 15;
 /// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
-/// [`WRITER_FORMAT_VERSION`]. Format 2 has its record map here, so its writers refuse any later table.
+/// [`WRITER_FORMAT_VERSION`], with the [`HostIndex`](super::hosts::HostIndex) if there is one. Format 2 has its record map here, so its writers refuse any later table.
 pub(crate) const WRITER_VERSION: usize = 17;
 /// The [`Span`](super::Span) of the bytes of [`Writer::set_table_state`](crate::Writer::set_table_state).
 pub(crate) const TABLE_STATE: usize = 18;

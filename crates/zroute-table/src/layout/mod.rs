@@ -10,6 +10,7 @@ pub(crate) mod boot_clock;
 pub(crate) mod directory;
 pub(crate) mod gaps;
 pub(crate) mod header;
+pub(crate) mod hosts;
 pub(crate) mod record;
 pub(crate) mod template;
 pub(crate) mod topology;

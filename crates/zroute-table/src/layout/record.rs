@@ -9,14 +9,15 @@ use std::{
 
 use super::template::{MAX_TEMPLATES, decode_template, load_template};
 use crate::{
-    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, Row, RowSummary, Standing, State, WRITER_ID_LIMIT,
+    HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MetadataParts, Row, RowSummary, Standing, State,
+    WRITER_ID_LIMIT,
     error::ReadResult,
     label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
 };
 
 pub(crate) const VERSION_WORD: usize = 1;
-/// From the low bit: port (16), health length (8), standing (2), unused (2), the four flags below and checksum (32).
+/// From the low bit: port (16), health length (8), standing (2), the six flags below and checksum (32).
 pub(crate) const PORT_WORD: usize = 2;
 /// The row was withdrawn for a stop. Readers ignore it.
 pub(crate) const STOP_FLAG: u64 = 1 << 31;
@@ -26,6 +27,10 @@ pub(crate) const ADDED_FLAG: u64 = 1 << 30;
 pub(crate) const REPLACED_FLAG: u64 = 1 << 29;
 /// The writer id follows the health bytes.
 const WRITER_ID_FLAG: u64 = 1 << 28;
+/// The row has hosts.
+const HOSTS_FLAG: u64 = 1 << 27;
+/// The state is [`State::Suspended`], and the header has [`State::Stopped`].
+const SUSPENDED_FLAG: u64 = 1 << 26;
 const STANDING_SHIFT: u32 = 24;
 pub(crate) const WRITER_ID_BYTES: usize = WRITER_ID_LIMIT.ilog2() as usize / 8;
 const IP_WORD: usize = 3;
@@ -59,7 +64,9 @@ impl RecordHeader {
         let trailer_length = row.health.len() + if row.writer_id == 0 { 0 } else { WRITER_ID_BYTES };
         let trailer_word_count = (text_length + trailer_length).div_ceil(WORD_BYTES) - text_length.div_ceil(WORD_BYTES);
         let lengths = (id_length | shared_lengths << 6) as u64;
-        let flags = row.state as u64 | u64::from(row.address.is_ipv6()) << 2 | (trailer_word_count as u64) << 3;
+        let flags = row.state.min(State::Stopped) as u64
+            | u64::from(row.address.is_ipv6()) << 2
+            | (trailer_word_count as u64) << 3;
         Self(u64::from(row.weight) | u64::from(owner) << 16 | lengths << 30 | flags << 55)
     }
 
@@ -74,8 +81,8 @@ impl RecordHeader {
     }
 
     #[inline]
-    pub(crate) fn get_state(self) -> State {
-        State::ALL[(self.0 >> 55) as usize & 3]
+    pub(crate) fn get_state(self, port_word: u64) -> State {
+        if port_word & SUSPENDED_FLAG == 0 { State::ALL[(self.0 >> 55) as usize & 3] } else { State::Suspended }
     }
 
     #[inline]
@@ -123,6 +130,8 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
     };
     let port = u64::from(row.checksum) << 32 | (row.health.len() as u64) << 16 | u64::from(row.address.port());
     let port = if row.writer_id == 0 { port } else { port | WRITER_ID_FLAG };
+    let port = if row.state == State::Suspended { port | SUSPENDED_FLAG } else { port };
+    let port = if MetadataParts::split(row.metadata).hosts.is_empty() { port } else { port | HOSTS_FLAG };
     let port = replace_standing(port, row.standing);
     bytes.clear();
     bytes.extend_from_slice([header.0, row.version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
@@ -140,13 +149,19 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
     bytes.truncate(header.get_word_count() * WORD_BYTES);
 }
 
-/// Returns [`Row::is_serving`] of the record at the start of `bytes`.
+/// Returns whether the hosts of the record with `port_word` belong in the host index.
 #[inline]
-pub(crate) fn is_record_serving(bytes: &[u8]) -> bool {
+pub(crate) fn claims_hosts(port_word: u64) -> bool {
+    port_word & HOSTS_FLAG != 0 && decode_standing(port_word) != Standing::Removed
+}
+
+/// Returns [`Row::is_indexed`] of the record at the start of `bytes`.
+#[inline]
+pub(crate) fn is_record_indexed(bytes: &[u8]) -> bool {
     let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
     let header = RecordHeader(load(0));
     let verdict = HealthVerdict::decode(get_health(bytes, header, load(PORT_WORD)));
-    verdict.is_serving_in(header.get_state()) && decode_standing(load(PORT_WORD)) == Standing::Current
+    verdict.is_indexed_in(header.get_state(load(PORT_WORD))) && decode_standing(load(PORT_WORD)) == Standing::Current
 }
 
 #[inline]
@@ -202,7 +217,7 @@ pub(crate) fn decode_record<'a>(bytes: &'a [u8], get_template: impl FnOnce(usize
         id: decode_text(id_bytes),
         app: decode_text(app),
         address: header.decode_address(load),
-        state: header.get_state(),
+        state: header.get_state(load(PORT_WORD)),
         weight: header.get_weight(),
         metadata,
         health: get_health(bytes, header, load(PORT_WORD)),
@@ -289,6 +304,11 @@ impl<'a> Record<'a> {
     pub(crate) fn load_id(self, label: &mut Label) -> ReadResult<()> {
         let [_, id, metadata, _] = self.header.get_text_offsets();
         label.fill(self.words, id, metadata - id)
+    }
+
+    #[inline]
+    pub(crate) fn load_state(self) -> ReadResult<State> {
+        Ok(self.header.get_state(self.words.load(PORT_WORD)?))
     }
 
     #[inline]

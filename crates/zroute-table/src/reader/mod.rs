@@ -2,6 +2,7 @@
 
 mod buffer;
 mod exclusion;
+mod hosts;
 mod last_known;
 mod lookup;
 mod pick;
@@ -27,6 +28,7 @@ use arc_swap::{ArcSwap, Guard};
 
 pub use self::{
     buffer::InstanceBuffer,
+    hosts::{AppName, HostMatch},
     last_known::{Freshness, LastKnownReader},
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
@@ -208,7 +210,10 @@ impl Reader {
                 for offset in iter_slots(snapshot.directory, first_slot).take(BATCH_SLOTS) {
                     let slot = snapshot.words.acquire(offset)?;
                     if slot != EMPTY_SLOT {
-                        batch.push(snapshot.load_first_record(decode_slot(slot).1)?.load_app()?.as_str().to_owned());
+                        let record = snapshot.load_first_record(decode_slot(slot).1)?;
+                        if !record.load_state()?.is_startable() {
+                            batch.push(record.load_app()?.as_str().to_owned());
+                        }
                     }
                     end_slot += 1;
                 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Deref};
 
-use crate::label::Label;
+use crate::{MetadataParts, label::Label};
 
 /// A routable instance. It is a copy, so it stays valid however the table changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,14 +60,14 @@ pub struct Instance {
     pub route: Route,
     /// The position of the region among all regions, from 0 for the nearest. Ranks in an answer may have gaps.
     pub region_rank: u8,
-    /// The encoded metadata; see [`Self::decode_metadata`].
+    /// The encoded metadata, hosts and ports; see [`Self::decode_metadata`] and [`MetadataParts`].
     pub metadata: Vec<u8>,
 }
 
 impl Instance {
     /// Decodes the row's metadata.
     pub fn decode_metadata(&self) -> BTreeMap<&str, &str> {
-        decode_metadata(&self.metadata)
+        MetadataParts::split(&self.metadata).decode_map()
     }
 }
 
@@ -96,18 +96,13 @@ pub struct InstanceRef<'a> {
     pub weight: u16,
     /// The owner's version of the row.
     pub version: u64,
-    /// The encoded metadata; see [`Self::decode_metadata`].
+    /// The encoded metadata, hosts and ports; see [`Self::decode_metadata`] and [`MetadataParts`].
     pub metadata: &'a [u8],
 }
 
 impl<'a> InstanceRef<'a> {
     /// Decodes the row's metadata.
     pub fn decode_metadata(&self) -> BTreeMap<&'a str, &'a str> {
-        decode_metadata(self.metadata)
+        MetadataParts::split(self.metadata).decode_map()
     }
-}
-
-/// An empty map is stored as no bytes, which is the only content of a validated row that does not decode.
-fn decode_metadata(bytes: &[u8]) -> BTreeMap<&str, &str> {
-    postcard::from_bytes(bytes).unwrap_or_default()
 }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, iter};
 
 use super::{
     Writer,
-    rows::{decode_row, get_app, get_record},
+    rows::{decode_row, get_app, get_record, get_trie_kind},
     trie::VALID_TABLE,
 };
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     error::ReadResult,
     label::{Label, decode_text},
     layout::{
-        directory::find_slot,
+        directory::{TrieKind, find_slot},
         hash_label,
         record::prefetch_record,
         trie::{Branch, Entry, Key, Kind, Link, load_list},
@@ -96,9 +96,10 @@ impl Writer {
     pub fn iter_apps<'a>(&'a self, after: Option<&'a str>) -> impl Iterator<Item = (&'a str, usize)> {
         let after = after.map(|app| (hash_label(app.as_bytes(), self.rows.seed), app));
         let (words, start) = (self.heap.memory.get_words(), after.map_or(0, |after| after.0));
-        let routed = self.directory.iter_sorted_slots(&self.heap, start).map(move |(app_hash, link)| {
+        let routed = self.directory.iter_sorted_slots(&self.heap, start).filter_map(move |(app_hash, link)| {
             let offset = link.find_first_record(words).expect(VALID_TABLE);
-            (app_hash, (offset, self.count_rows(link).expect(VALID_TABLE)))
+            let is_routed = get_trie_kind(&self.heap, offset) == TrieKind::Routes;
+            is_routed.then(|| (app_hash, (offset, self.count_rows(link).expect(VALID_TABLE))))
         });
         let unrouted = self.rows.unrouted_rows.iter_rows(start..=u32::MAX, Key(0));
         let unrouted = unrouted.map(|row| (row.app_hash, (row.offset as usize, 1)));

@@ -43,7 +43,7 @@ impl Writer {
         self.heap.reserve(word_count, array_word_count + self.directory.get_growth_word_count(insertion_count))
     }
 
-    /// Like [`Self::reserve`], for one upsert of a row that is not serving, which needs no space in a trie.
+    /// Like [`Self::reserve`], for one upsert of a row that is not [indexed](crate::Row::is_indexed).
     pub fn reserve_unrouted_row(&mut self, byte_count: usize) -> Result<(), CapacityError> {
         self.reserve_changes(1, byte_count, 0)
     }
@@ -65,19 +65,20 @@ impl Writer {
         self.rows.pending_insertion_count = 0;
         self.rows.app_runs.finish_commit();
         normalize_toggles(&mut toggles);
-        if !toggles.is_empty() {
+        if !toggles.is_empty() || !self.rows.host_changes.is_empty() {
             let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
             let mut separate_removals = Vec::new();
             if self.reserve_words(0, 0, toggles.len() - removal_count, removal_count).is_err() {
                 separate_removals = extract_unpaired_removals(&mut toggles);
             }
-            self.tries.commit_sequence += 1;
-            self.heap.memory.publish(header::IS_CHANGING_ROUTES, 1);
-            self.grow_directory(&toggles);
-            self.apply_toggles(&mut toggles);
-            separate_removals.iter().for_each(|toggle| self.remove_in_place(toggle));
-            self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
-            self.heap.memory.publish(header::IS_CHANGING_ROUTES, 0);
+            self.change_answers(|writer| {
+                writer.grow_directory(&toggles);
+                writer.apply_toggles(&mut toggles);
+                separate_removals.iter().for_each(|toggle| writer.remove_in_place(toggle));
+                if !writer.rows.host_changes.is_empty() {
+                    writer.hosts.apply_changes(&mut writer.heap, &mut writer.rows.host_changes, writer.host_allowance);
+                }
+            });
         }
         for (offset, record) in self.rows.replaced_records.drain(..) {
             self.heap.retire(offset, record.get_word_count());
@@ -91,6 +92,16 @@ impl Writer {
         self.rows.toggles = toggles;
         self.rows.added_records.shrink_to(RETAINED_BUFFER_CAPACITY);
         self.rows.replaced_records.shrink_to(RETAINED_BUFFER_CAPACITY);
+    }
+
+    /// Runs `change` under a new commit sequence, so that readers' stamps cover it.
+    pub(super) fn change_answers<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> T {
+        self.tries.commit_sequence += 1;
+        self.heap.memory.publish(header::IS_CHANGING_ROUTES, 1);
+        let result = change(self);
+        self.heap.memory.publish(header::COMMIT_SEQUENCE, self.tries.commit_sequence);
+        self.heap.memory.publish(header::IS_CHANGING_ROUTES, 0);
+        result
     }
 
     /// Makes room for all new apps of `toggles` at once. They are inserted in the order of their hashes, so they would

@@ -16,6 +16,7 @@ use crate::{
     error::{InvalidRead, ReadResult},
     layout::{
         Span, header,
+        hosts::HostHeader,
         template::TemplateHeader,
         trie::{Branch, Entry, Kind, Link, decode_node_header, load_list},
     },
@@ -32,19 +33,21 @@ enum Block {
     Node(Kind),
     /// A template, with its index.
     Template(usize),
+    /// An entry of the host index.
+    Host,
     /// A name or a saved state, with the offset of its [`Span`].
     Bytes(usize),
-    /// The directory, the owner table, the region table, the template table, or bytes that are too many to move.
+    /// A directory, the owner table, the region table, the template table, or bytes that are too many to move.
     Fixed,
 }
 
-/// The blocks that are neither free nor records, templates or trie nodes, with their sizes, by offset.
+/// The blocks that are neither free nor records, templates, hosts or trie nodes, with their sizes, by offset.
 type OtherBlocks = BTreeMap<usize, (Block, usize)>;
 
 impl Writer {
     /// Runs one step of a sweep, if one is due. Returns whether more remain.
     pub(super) fn compact_next_blocks(&mut self) -> bool {
-        if !self.rows.toggles.is_empty() || self.has_uncommitted_changes() {
+        if !self.rows.toggles.is_empty() || !self.rows.host_changes.is_empty() || self.has_uncommitted_changes() {
             return false;
         }
         let request = self.heap.refused_word_count.take();
@@ -82,6 +85,7 @@ impl Writer {
     fn list_other_blocks(&self) -> OtherBlocks {
         let tables = self.topology.list_table_blocks().into_iter().chain([
             self.directory.block,
+            self.hosts.directory.block,
             self.rows.templates.slots,
             self.topology.gap_list.entries,
         ]);
@@ -111,6 +115,9 @@ impl Writer {
             let word = self.heap.memory.load(offset);
             if let Some(template) = TemplateHeader::decode(word) {
                 return (Block::Template(template.get_index()), template.get_word_count());
+            }
+            if let Some(host) = HostHeader::decode(word) {
+                return (Block::Host, host.get_word_count());
             }
             let (kind, length) = decode_node_header(word);
             (Block::Node(kind), get_node_block_size(1 + if kind == Kind::Branch { 2 * length } else { length }))
@@ -164,6 +171,10 @@ impl Writer {
                 Block::Template(index) => {
                     let copy = self.copy_block(offset, size);
                     self.heap.memory.publish(self.rows.templates.slots.offset + index, copy as u64);
+                }
+                Block::Host => {
+                    let copy = self.copy_block(offset, size);
+                    self.hosts.redirect_slot(&mut self.heap, offset, copy);
                 }
                 Block::Bytes(pointer) => {
                     let span =

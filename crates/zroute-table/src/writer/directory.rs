@@ -1,7 +1,8 @@
-//! Inserting apps into the directory, removing them, and growing it.
+//! Inserting apps or hosts into their directory, removing them, and growing it.
 
 use super::{
     heap::Heap,
+    trie::VALID_TABLE,
     validation::{Blocks, Validation, require},
 };
 use crate::layout::{
@@ -10,18 +11,46 @@ use crate::layout::{
         BUCKET_SLOTS, BUCKET_WORDS, EMPTY_SLOT, decode_slot, get_home_bucket, iter_slots, probe_buckets, probe_from,
     },
     header,
+    hosts::HostIndex,
     trie::Link,
 };
 
-/// The directory grows by half when it has this many apps for each bucket of seven slots.
-const MAX_APPS_PER_BUCKET: usize = 5;
+/// The directory grows by half when it has this many used slots for each bucket of seven slots.
+const MAX_USED_SLOTS_PER_BUCKET: usize = 5;
+
+#[derive(Clone, Copy, Default)]
+pub(super) enum DirectoryKind {
+    #[default]
+    Apps,
+    Hosts,
+}
+
+impl DirectoryKind {
+    fn load_buckets(self, heap: &Heap) -> Span {
+        match self {
+            Self::Apps => Span::decode(heap.memory.load(header::DIRECTORY)),
+            Self::Hosts => HostIndex::load(heap.memory.get_words()).expect(VALID_TABLE).directory,
+        }
+    }
+
+    fn publish_buckets(self, heap: &mut Heap, buckets: Span) {
+        match self {
+            Self::Apps => heap.memory.publish(header::DIRECTORY, buckets.encode()),
+            Self::Hosts => {
+                let index = HostIndex::load(heap.memory.get_words()).expect(VALID_TABLE);
+                heap.memory.publish(header::WRITER_VERSION, HostIndex { directory: buckets, ..index }.encode());
+            }
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Directory {
+    kind: DirectoryKind,
     pub(super) buckets: Span,
     /// The allocation, which may be larger than `buckets` so that they are aligned to cache lines.
     pub(super) block: Span,
-    app_count: usize,
+    slot_count: usize,
 }
 
 fn get_block_size(bucket_count: usize) -> usize {
@@ -33,14 +62,18 @@ fn get_next_bucket_count(bucket_count: usize) -> usize {
 }
 
 impl Directory {
+    pub(super) fn new(kind: DirectoryKind) -> Self {
+        Self { kind, ..Self::default() }
+    }
+
     /// Claims the buckets of a previous writer, and checks that every slot can be found. It stores nothing.
-    pub(super) fn load(heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
-        let buckets = Span::decode(heap.memory.load(header::DIRECTORY));
+    pub(super) fn load(kind: DirectoryKind, heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
+        let buckets = kind.load_buckets(heap);
         let block = Span { count: buckets.count * BUCKET_WORDS, ..buckets };
         require(buckets.offset.is_multiple_of(BUCKET_WORDS), "the directory is not aligned")?;
         blocks.claim(block.offset, block.count)?;
-        let mut directory = Self { buckets, block, app_count: 0 };
-        directory.app_count = directory.iter_apps(heap).count();
+        let mut directory = Self { kind, buckets, block, slot_count: 0 };
+        directory.slot_count = directory.iter_used_slots(heap).count();
         let is_reachable = |(offset, count)| heap.memory.load(offset) >= count;
         require(directory.count_overflows(heap).all(is_reachable), "an overflow count of the directory is too low")?;
         Ok(directory)
@@ -56,7 +89,7 @@ impl Directory {
     }
 
     /// Yields the offset and content of each slot that is in use.
-    pub(super) fn iter_apps<'a>(&self, heap: &'a Heap) -> impl Iterator<Item = (usize, u64)> + use<'a> {
+    pub(super) fn iter_used_slots<'a>(&self, heap: &'a Heap) -> impl Iterator<Item = (usize, u64)> + use<'a> {
         iter_slots(self.buckets, 0).map(|offset| (offset, heap.memory.load(offset))).filter(|slot| slot.1 != EMPTY_SLOT)
     }
 
@@ -87,7 +120,7 @@ impl Directory {
     /// Yields the offset of each bucket's overflow count, and its right value.
     fn count_overflows(&self, heap: &Heap) -> impl Iterator<Item = (usize, u64)> + use<> {
         let (start, mut differences) = (self.buckets.offset, vec![0_i64; self.buckets.count]);
-        for (offset, slot) in self.iter_apps(heap) {
+        for (offset, slot) in self.iter_used_slots(heap) {
             let home = (get_home_bucket(self.buckets, decode_slot(slot).0) - start) / BUCKET_WORDS;
             let bucket = (offset - start) / BUCKET_WORDS;
             differences[home] += 1;
@@ -100,37 +133,37 @@ impl Directory {
         })
     }
 
-    /// Returns the words that inserting `app_count` more apps would allocate.
-    pub(super) fn get_growth_word_count(&self, app_count: usize) -> usize {
+    /// Returns the words that inserting `slot_count` more slots would allocate.
+    pub(super) fn get_growth_word_count(&self, slot_count: usize) -> usize {
         let (mut bucket_count, mut word_count) = (self.buckets.count, 0);
-        while self.app_count + app_count > bucket_count * MAX_APPS_PER_BUCKET {
+        while self.slot_count + slot_count > bucket_count * MAX_USED_SLOTS_PER_BUCKET {
             bucket_count = get_next_bucket_count(bucket_count);
             word_count += get_block_size(bucket_count);
         }
         word_count
     }
 
-    pub(super) fn has_room(&self, app_count: usize) -> bool {
-        self.app_count + app_count <= self.buckets.count * MAX_APPS_PER_BUCKET
+    pub(super) fn has_room(&self, slot_count: usize) -> bool {
+        self.slot_count + slot_count <= self.buckets.count * MAX_USED_SLOTS_PER_BUCKET
     }
 
-    pub(super) fn make_room(&mut self, heap: &mut Heap, app_count: usize) {
-        while !self.has_room(app_count) {
+    pub(super) fn make_room(&mut self, heap: &mut Heap, slot_count: usize) {
+        while !self.has_room(slot_count) {
             self.grow(heap);
         }
     }
 
-    /// Publishes the slot of an app that has none.
+    /// Publishes the slot of an app or a host that has none.
     pub(super) fn insert(&mut self, heap: &mut Heap, slot: u64) {
         self.make_room(heap, 1);
-        self.app_count += 1;
+        self.slot_count += 1;
         insert_slot(heap, self.buckets, slot);
     }
 
     pub(super) fn remove(&mut self, heap: &mut Heap, slot_offset: usize) {
         let (app_hash, _) = decode_slot(heap.memory.load(slot_offset));
         heap.memory.publish(slot_offset, EMPTY_SLOT);
-        self.app_count -= 1;
+        self.slot_count -= 1;
         let last_bucket = slot_offset - slot_offset % BUCKET_WORDS;
         for bucket in probe_buckets(self.buckets, app_hash).take_while(|&bucket| bucket != last_bucket) {
             heap.memory.publish(bucket + BUCKET_SLOTS, heap.memory.load(bucket + BUCKET_SLOTS) - 1);
@@ -149,7 +182,7 @@ impl Directory {
                 insert_slot(heap, buckets, slot);
             }
         }
-        heap.memory.publish(header::DIRECTORY, buckets.encode());
+        self.kind.publish_buckets(heap, buckets);
         if self.buckets.count > 0 {
             heap.retire(self.block.offset, self.block.count);
         }

@@ -14,6 +14,7 @@ use crate::{
     OwnerIndex, Row,
     layout::{
         Span,
+        directory::TrieKind,
         gaps::{MAX_GAP_ENTRIES, decode_gap_entry, encode_gap_entry},
         hash_label,
     },
@@ -109,6 +110,7 @@ impl Writer {
         let removals = self.rows.toggles.iter().filter(|toggle| {
             let owner = toggle.entry.get_owner();
             toggle.is_removal
+                && toggle.kind == TrieKind::Routes
                 && self.gaps.owners.contains(&owner)
                 && !self.gaps.overflowed_owners.contains(&owner)
                 && !self.has_equivalent_route(OwnerIndex(owner), &decode_row(&self.heap, toggle.entry.get_offset()))

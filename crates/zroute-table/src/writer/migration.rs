@@ -4,11 +4,14 @@
 //! ids. Format 2 also has its record map in [`header::WRITER_VERSION`], no commit point, and fewer fields for each owner.
 //! Their writers accept the table until that word changes, so all space for the conversion is reserved before.
 
-use super::{Writer, commit_point::is_committing, heap::Heap, topology::get_owner_table_size};
+use super::{Writer, commit_point::is_committing, heap::Heap, rows::get_trie_kind, topology::get_owner_table_size};
 use crate::{
     CapacityError, OwnerIndex, Standing,
     layout::{
-        Span, header,
+        Span,
+        directory::TrieKind,
+        header,
+        hosts::HostIndex,
         record::{PORT_WORD, RecordHeader, VERSION_WORD, clear_writer_id, replace_standing},
         topology::OwnerField,
     },
@@ -25,9 +28,14 @@ const MAX_STATE_GROWTH_FACTOR: usize = 6;
 /// The bound on the table's state, which the caller converts too.
 const MIGRATED_TABLE_STATE_WORDS: usize = 32;
 
+/// Returns the writer format version, or the record map of writer format 2.
+pub(super) fn load_writer_version(heap: &Heap) -> u64 {
+    HostIndex::strip_from(heap.memory.load(header::WRITER_VERSION))
+}
+
 /// Returns whether the header is of writer format 2.
 pub(super) fn has_format_2_header(heap: &Heap) -> bool {
-    Span::decode(heap.memory.load(header::WRITER_VERSION)).count > 0
+    Span::decode(load_writer_version(heap)).count > 0
 }
 
 /// Fills the header words that writer format 2 does not use.
@@ -41,7 +49,7 @@ impl Writer {
     /// Gives both minimum routable versions of each owner the value that belongs to the last commit, which the writers of
     /// format 3 do with the other transactional fields.
     pub(super) fn resolve_min_routable_versions(&mut self) {
-        if self.heap.memory.load(header::WRITER_VERSION) != FORMAT_3 {
+        if load_writer_version(&self.heap) != FORMAT_3 {
             return;
         }
         for owner in Vec::from_iter(self.iter_owners().map(|owner| owner.index)) {
@@ -55,10 +63,15 @@ impl Writer {
     /// Converts the records at `current_offsets` and the header of an earlier writer format, after which the writers of
     /// that format refuse the table. After an error they still accept it.
     pub(super) fn migrate_header(&mut self, current_offsets: &[u32]) -> Result<(), CapacityError> {
-        if self.heap.memory.load(header::WRITER_VERSION) == header::WRITER_FORMAT_VERSION {
+        if load_writer_version(&self.heap) == header::WRITER_FORMAT_VERSION {
             return Ok(());
         }
-        self.heap.reserve_arrays(self.count_migration_words())?;
+        // Startable rows are in no trie yet.
+        let is_startable = |offset: &&u32| get_trie_kind(&self.heap, **offset as usize) == TrieKind::Startable;
+        let row_count = current_offsets.iter().filter(is_startable).count();
+        let trie_words =
+            self.tries.get_commit_word_count(row_count, 0) + self.directory.get_growth_word_count(row_count);
+        self.heap.reserve_arrays(self.count_migration_words() + trie_words)?;
         for offset in current_offsets.iter().map(|&offset| offset as usize) {
             let owner = RecordHeader(self.heap.memory.load(offset)).get_owner();
             let fields = self.topology.load_fields(&self.heap, owner.into());

@@ -12,6 +12,7 @@ mod file;
 mod free_space;
 mod gaps;
 mod heap;
+mod hosts;
 mod id_index;
 mod journal;
 mod migration;
@@ -35,8 +36,15 @@ use std::{fmt, io, path::PathBuf, time::Duration};
 
 pub use self::{app_rows::RowCursor, gaps::GapApps, topology::OwnerInfo};
 use self::{
-    directory::Directory, gaps::Gaps, heap::Heap, prefetch::PathScratch, rows::RowStore,
-    templates::MAX_TEMPLATE_OVERHEAD_WORDS, topology::Topology, trie::Tries,
+    directory::Directory,
+    gaps::Gaps,
+    heap::Heap,
+    hosts::{Allowance, Hosts},
+    prefetch::PathScratch,
+    rows::RowStore,
+    templates::MAX_TEMPLATE_OVERHEAD_WORDS,
+    topology::Topology,
+    trie::Tries,
 };
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS, OwnerIndex, OwnerVisibility, Reader, RegionIndex, Row, RowSummary, Standing,
@@ -62,6 +70,9 @@ pub struct Writer {
     rows: RowStore,
     tries: Tries,
     directory: Directory,
+    hosts: Hosts,
+    /// Leaves the last reservation intact, since that may be for several commits.
+    host_allowance: Allowance,
     topology: Topology,
     gaps: Gaps,
     path_scratch: PathScratch,
@@ -83,6 +94,8 @@ impl Writer {
             rows,
             tries,
             directory,
+            hosts: Hosts::default(),
+            host_allowance: Allowance::UNRESERVED,
             topology,
             gaps: Gaps::default(),
             path_scratch,
@@ -275,7 +288,7 @@ impl Writer {
         self.reserve_changes(change_count, byte_count, change_count)
     }
 
-    /// Like [`Self::reserve`], for changes of which at most `routed_count` write a serving row.
+    /// Like [`Self::reserve`], for changes of which at most `routed_count` write an indexed row.
     fn reserve_changes(
         &mut self,
         change_count: usize,
@@ -291,7 +304,12 @@ impl Writer {
         let insertion_count = routed_count + self.rows.pending_insertion_count;
         let table_words = self.rows.templates.get_growth_word_count(change_count);
         let held_words = if routed_count > 0 { self.heap.held_word_count } else { 0 };
-        self.reserve_words(record_words + held_words, table_words, insertion_count, insertion_count)
+        self.reserve_words(record_words + held_words, table_words, insertion_count, insertion_count)?;
+        self.host_allowance = Allowance::Excluding(
+            record_words + self.tries.get_commit_word_count(insertion_count, insertion_count),
+            table_words + self.directory.get_growth_word_count(insertion_count),
+        );
+        Ok(())
     }
 
     /// Keeps `byte_count` bytes free for [`Self::reserve_unrouted_row`], in place of an earlier amount. The file grows by
@@ -337,7 +355,7 @@ impl Writer {
 
     /// From the next commit, gives a row another standing. Does nothing if the row does not exist.
     ///
-    /// It needs no space unless it routes the row, which counts as a change for [`Self::reserve`]. As with a withdrawal,
+    /// It needs no space unless it makes the row [indexed](Row::is_indexed), which counts as a change for [`Self::reserve`]. As with a withdrawal,
     /// [`Self::reopen`] does not roll it back.
     pub fn set_row_standing(&mut self, owner: OwnerIndex, id: &str, standing: Standing) {
         self.rows.set_row_standing(&mut self.heap, owner, id, standing);
@@ -358,7 +376,15 @@ impl Writer {
     /// between a reservation and its changes.
     /// Returns whether more work may remain.
     pub fn run_maintenance(&mut self) -> bool {
-        self.heap.reclaim_surplus() || self.compact_next_blocks()
+        self.host_allowance = Allowance::UNRESERVED;
+        self.heap.reclaim_surplus() || self.compact_next_blocks() || self.add_missing_hosts()
+    }
+
+    fn add_missing_hosts(&mut self) -> bool {
+        self.rows.toggles.is_empty()
+            && !self.has_uncommitted_changes()
+            && self.hosts.can_add_missing_entry(&mut self.heap)
+            && self.change_answers(|writer| writer.hosts.add_missing_entries(&mut writer.heap))
     }
 }
 

@@ -9,10 +9,11 @@ use super::{
     Writer,
     bit_set::{BitSet, iter_set_bits},
     commit_point::is_record_committed,
-    directory::Directory,
+    directory::{Directory, DirectoryKind},
     file,
     heap::{Heap, MAX_COUNTER},
-    migration::{FORMAT_3, has_format_2_header, initialize_new_header_words},
+    hosts::{Hosts, merge_changes},
+    migration::{FORMAT_3, has_format_2_header, initialize_new_header_words, load_writer_version},
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
@@ -44,8 +45,7 @@ fn check_header(heap: &Heap) -> Validation<Span> {
     require(header.load(header::MAGIC)?.to_le_bytes() == header::MAGIC_BYTES, "it is not a route table")?;
     require(header.load(header::VERSION)? == header::FORMAT_VERSION, "it has another format version")?;
     require(
-        matches!(header.load(header::WRITER_VERSION)?, FORMAT_3 | header::WRITER_FORMAT_VERSION)
-            || has_format_2_header(heap),
+        matches!(load_writer_version(heap), FORMAT_3 | header::WRITER_FORMAT_VERSION) || has_format_2_header(heap),
         "it has another writer format version",
     )?;
     require(header.load(header::SUPERSEDED)? == 0, "a newer table was about to replace it")?;
@@ -54,6 +54,8 @@ fn check_header(heap: &Heap) -> Validation<Span> {
         (header.load(header::UNLINKED_COUNT)?, header.load(header::RECLAIMED_COUNT)?);
     let largest_counter = unlinked_count.max(header.load(header::COMMIT_SEQUENCE)?);
     require(reclaimed_count <= unlinked_count && largest_counter < MAX_COUNTER, "a counter is out of range")?;
+    let has_hosts = load_writer_version(heap) != header.load(header::WRITER_VERSION)?;
+    require(!has_hosts || load_writer_version(heap) == header::WRITER_FORMAT_VERSION, "its format has no host index")?;
     let map_word = if has_format_2_header(heap) { header::WRITER_VERSION } else { header::RECORD_MAP };
     let map = Span::decode(header.load(map_word)?);
     let is_map_valid = map.offset >= header::WORD_COUNT && map.count == (map.offset + map.count).div_ceil(65);
@@ -118,7 +120,10 @@ impl Writer {
             rows.adopt_record(heap, offset, inventory.indexed_records.contains(offset));
         }
         inventory.replaced_records.into_iter().for_each(|offset| rows.adopt_replaced_record(heap, offset));
+        let mut host_records = std::mem::take(&mut rows.host_changes);
+        merge_changes(&mut host_records, |offset| offset);
         writer.commit_interrupted_changes()?;
+        writer.change_answers(|writer| writer.hosts.resume(&mut writer.heap, host_records));
 
         let owners = writer.iter_owners().map(|owner| owner.index);
         let is_removed =
@@ -135,7 +140,8 @@ impl Writer {
         blocks.claim_bytes(heap.memory.load(header::PENDING_WRITES))?;
         blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
         self.topology = Topology::load(heap, &mut blocks)?;
-        self.directory = Directory::load(heap, &mut blocks)?;
+        self.directory = Directory::load(DirectoryKind::Apps, heap, &mut blocks)?;
+        self.hosts = Hosts::load(heap, &mut blocks)?;
         self.topology.iter_owners(heap).for_each(|owner| self.rows.add_owner(owner.index, owner.region));
         self.gaps = self.load_gaps(&mut blocks)?;
 
@@ -165,8 +171,9 @@ impl Writer {
             replaced_records: Vec::new(),
             node_word_count: 0,
             app: None,
+            app_hash: 0,
         };
-        let mut slots = Vec::from_iter(self.directory.iter_apps(heap).map(|(_, slot)| slot));
+        let mut slots = Vec::from_iter(self.directory.iter_used_slots(heap).map(|(_, slot)| slot));
         slots.sort_unstable();
         let (mut largest_app, mut previous_hash, mut apps_with_hash) = ((0, 0), 0, Vec::new());
         for (index, (app_hash, root)) in slots.iter().copied().map(decode_slot).enumerate() {

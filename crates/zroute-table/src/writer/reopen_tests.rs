@@ -1,19 +1,26 @@
 //! Reopens a copy of the table after every single store of the writer, and copies with damaged words.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Writer, heap::Heap, tests::STORE_HOOK};
 use crate::{
-    LookupError, OwnerIndex, OwnerVisibility, Row, Standing, State, Withdrawal,
+    HostMatch, LookupError, MetadataParts, OwnerIndex, OwnerVisibility, Row, Standing, State, Withdrawal,
     layout::{Span, header},
     shared_memory::MemoryWriter,
 };
 
 /// Every fact that must survive, by name.
 type Facts = BTreeMap<String, String>;
+
+const HOSTS: [&str; 7] =
+    ["a.test", "b.test", "c.test", "d.test", "e.test", "f.test", "a-much-longer-name.example.test"];
 
 fn create_heap(words: &[u64]) -> Heap {
     let mut memory = MemoryWriter::create_private();
@@ -65,9 +72,26 @@ fn check_routes(writer: &mut Writer) {
     expected.sort();
     actual.sort();
     assert_eq!(actual, expected);
+    check_hosts(writer);
     let apps = Vec::from_iter(writer.iter_apps(None));
     assert!(apps.iter().all(|&(app, row_count)| writer.iter_app_rows(app, None).count() == row_count));
     assert_eq!(apps.iter().map(|app| app.1).sum::<usize>(), writer.get_total_row_count());
+}
+
+/// Checks that each host resolves to the apps of the stored rows.
+fn check_hosts(writer: &Writer) {
+    let reader = writer.create_reader().unwrap();
+    let rows = Vec::from_iter(writer.iter_owners().flat_map(|owner| writer.iter_rows(owner.index)));
+    for host in HOSTS {
+        let lists_host = |row: &&Row<'_>| MetadataParts::split(row.metadata).iter_hosts().any(|listed| listed == host);
+        let rows = rows.iter().filter(lists_host).filter(|row| row.standing != Standing::Removed);
+        let apps = Vec::from_iter(BTreeSet::from_iter(rows.map(|row| row.app)));
+        match reader.resolve_host(host).or_else(LookupError::into_last_known).unwrap() {
+            HostMatch::App(app) => assert_eq!(apps, [&*app], "{host}"),
+            HostMatch::Unknown => assert!(apps.is_empty(), "{host} is unknown, expected {apps:?}"),
+            HostMatch::Conflict => assert!(apps.len() > 1, "{host} is a conflict, expected {apps:?}"),
+        }
+    }
 }
 
 /// Makes one call that is chosen by `step`, unless it needs space that the table lacks.
@@ -102,7 +126,12 @@ fn apply_step(writer: &mut Writer, step: u64) {
         140 => writer.clear_owner_journal(owner),
         _ if writer.reserve(1, 64).is_ok() => {
             let (address, app) = (([127, 0, 0, 1], 80).into(), &(value % 64).saturating_sub(40).to_string());
-            let (state, metadata) = (if value < 32 { State::Stopped } else { State::Running }, &[7; 16][..value % 16]);
+            let state =
+                [State::Stopped, State::Starting, State::Suspended].get(value / 16).copied().unwrap_or(State::Running);
+            let mut metadata = vec![7; value % 16];
+            let hosts = [HOSTS[value % HOSTS.len()], HOSTS[kind % HOSTS.len()]];
+            MetadataParts::append_trailer(&mut metadata, hosts.into_iter().take((kind % 8).saturating_sub(5)), []);
+            let metadata = &metadata;
             let row = Row {
                 id: &id,
                 app,

@@ -4,6 +4,7 @@ use super::{
     heap::Heap,
     rows::{AppRun, RowStore},
 };
+use crate::layout::directory::TrieKind;
 use crate::layout::record::prefetch_record;
 use crate::layout::trie::{
     Branch, Entry, Key, Kind, LEVEL_COUNT, Link, MAX_LIST_ENTRIES, MAX_MIXED_LIST_ENTRIES, MIXED_OWNERS, Subtree,
@@ -22,7 +23,9 @@ pub(super) const VALID_TABLE: &str = "the writer reads only structures that it w
 /// Removes `entry` from the app's trie if it is there, and inserts it otherwise.
 #[derive(Clone, Copy)]
 pub(super) struct Toggle {
+    /// The hash of the trie's slot.
     pub(super) app_hash: u32,
+    pub(super) kind: TrieKind,
     pub(super) app_run: AppRun,
     pub(super) key: Key,
     pub(super) entry: Entry,

@@ -15,7 +15,7 @@ use crate::{
     error::InvalidRead,
     label::are_labels_equal,
     layout::{
-        Span, hash_label, header,
+        Span, header,
         record::{Record, RecordHeader, prefetch_record},
         template::{MAX_TEMPLATES, TemplateHeader, decode_template, find_template},
         trie::{Branch, Entry, Key, Kind, Link, Subtree, decode_node_header, load_list},
@@ -129,14 +129,16 @@ pub(super) struct TrieValidator<'a> {
     pub(super) node_word_count: usize,
     /// The app of the trie that is being checked, once one of its records has been.
     pub(super) app: Option<&'a [u8]>,
+    /// The hash of that trie's slot.
+    pub(super) app_hash: u32,
 }
 
 impl<'a> TrieValidator<'a> {
     /// Returns the name and the row count of the app.
     pub(super) fn check_app(&mut self, app_hash: u32, root: Link) -> Validation<(&'a [u8], usize)> {
+        self.app_hash = app_hash;
         let row_count = self.check_subtree(root, 0, 0)?.total.get_row_count();
-        let app = self.app.take().filter(|app| hash_label(app, self.rows.seed) == app_hash);
-        Ok((app.ok_or("an app has the wrong hash")?, row_count))
+        Ok((self.app.take().ok_or("a trie has no row")?, row_count))
     }
 
     /// Returns the summary that the parent must have. All keys of the subtree must start with `prefix`.
@@ -195,6 +197,7 @@ impl<'a> TrieValidator<'a> {
         let app = get_app(self.heap, offset);
         require(are_labels_equal(self.app.get_or_insert(app), app), "a trie has rows of two apps")?;
         let toggle = self.rows.create_toggle(self.heap, offset);
+        require(toggle.app_hash == self.app_hash, "an app has the wrong hash")?;
         require(toggle.key.get_prefix(level) == prefix, "a row is on the wrong path")?;
         Ok(toggle.entry)
     }

@@ -7,6 +7,7 @@ mod fixture;
 mod full;
 mod gaps;
 mod health;
+mod hosts;
 mod id_ranks;
 mod incomplete;
 mod model;

@@ -162,7 +162,7 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
 fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
     let mut metadata = BTreeMap::new();
     visit_metadata(row.metadata, |key, value| drop(metadata.insert(key.to_owned(), value.to_owned())));
-    let (ttl_seconds, check) = decode_health_settings(row);
+    let ((ttl_seconds, check), parts) = (decode_health_settings(row), zroute_table::MetadataParts::split(row.metadata));
     Route {
         id: row.id.to_owned(),
         app: row.app.to_owned(),
@@ -170,6 +170,8 @@ fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
         state: zroute_client::State::ALL[row.state as usize],
         weight: row.weight,
         metadata,
+        hosts: parts.iter_hosts().map(str::to_owned).collect(),
+        ports: parts.iter_ports().map(|(name, number)| (name.to_owned(), number)).collect(),
         node: owner.node.clone(),
         region: owner.region.clone(),
         version: row.version,

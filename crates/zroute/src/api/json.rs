@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use zroute_client::{Check, Verdict, WatchEvent};
 use zroute_proto::Health;
-use zroute_table::Row;
+use zroute_table::{MetadataParts, Row};
 
 use crate::agent::OwnerView;
 
@@ -66,7 +66,9 @@ fn write_ipv6_segments(output: &mut Vec<u8>, segments: [u16; 8]) {
 
 /// Calls `visit` with each key and value of a row's encoded metadata.
 pub(super) fn visit_metadata<'a>(encoded: &'a [u8], mut visit: impl FnMut(&'a str, &'a str)) {
-    let Ok((_entry_count, mut rest)) = postcard::take_from_bytes::<usize>(encoded) else { return };
+    let Ok((_entry_count, mut rest)) = postcard::take_from_bytes::<usize>(MetadataParts::split(encoded).map) else {
+        return;
+    };
     while let Ok(((key, value), remainder)) = postcard::take_from_bytes(rest) {
         visit(key, value);
         rest = remainder;
@@ -87,7 +89,16 @@ pub(super) fn write_route_fields(output: &mut Vec<u8>, row: &Row<'_>, node: &str
         output.push(b',');
     });
     output.pop_if(|byte| *byte == b',');
-    write_parts(output, &["},\"node\":\"", node, "\",\"region\":\"", region, "\",\"version\":"]);
+    output.push(b'}');
+    let parts = MetadataParts::split(row.metadata);
+    if !parts.ports.is_empty() {
+        for (index, (name, number)) in parts.iter_ports().enumerate() {
+            write_parts(output, &[if index == 0 { ",\"ports\":{\"" } else { ",\"" }, name, "\":"]);
+            write_integer(output, number);
+        }
+        output.push(b'}');
+    }
+    write_parts(output, &[",\"node\":\"", node, "\",\"region\":\"", region, "\",\"version\":"]);
     write_integer(output, row.version);
 }
 
@@ -116,6 +127,13 @@ fn write_health_fields(output: &mut Vec<u8>, row: &Row<'_>) {
 fn write_instance(output: &mut Vec<u8>, opening: &str, owner: &OwnerView, row: &Row<'_>) {
     output.extend_from_slice(opening.as_bytes());
     write_route_fields(output, row, &owner.node, &owner.region);
+    let parts = MetadataParts::split(row.metadata);
+    if !parts.hosts.is_empty() {
+        for (index, host) in parts.iter_hosts().enumerate() {
+            write_parts(output, &[if index == 0 { ",\"hosts\":[\"" } else { ",\"" }, host, "\""]);
+        }
+        output.push(b']');
+    }
     if !row.health.is_empty() {
         write_health_fields(output, row);
     }

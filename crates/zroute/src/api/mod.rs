@@ -44,7 +44,7 @@ pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 pub(crate) use self::body::MAX_BODY_BYTES;
 use self::error::{ApiError, ApiResult, quote_value};
-pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check};
+pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check, parse_hosts, parse_ports};
 pub(crate) use self::server::Listener;
 use self::watch::{Dispatcher, DispatcherHandle};
 use crate::agent::Agent;

@@ -12,7 +12,7 @@ use super::error::{ApiError, ApiResult, quote_value};
 
 const MAX_LIMIT: usize = 1_000_000;
 const MAX_SECONDS: f64 = 60.0;
-pub(super) const EXPECTED_STATES: &str = "starting, running, draining or stopped";
+pub(super) const EXPECTED_STATES: &str = "starting, running, draining, stopped or suspended";
 
 /// The query string.
 pub(crate) struct Query<T>(pub(crate) T);
@@ -58,8 +58,7 @@ pub(super) fn parse_optional_name(parameter: &str, text: Option<String>) -> ApiR
 }
 
 pub(super) fn parse_state(text: &str) -> Option<State> {
-    let states = [State::Starting, State::Running, State::Draining, State::Stopped];
-    states.into_iter().find(|state| state.as_str().eq_ignore_ascii_case(text))
+    State::ALL.into_iter().find(|state| state.as_str().eq_ignore_ascii_case(text))
 }
 
 pub(super) fn parse_limit(limit: Option<usize>, default: usize) -> ApiResult<usize> {

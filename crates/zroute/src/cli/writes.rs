@@ -1,5 +1,6 @@
 //! Commands that change this server's rows.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use clap::Args;
@@ -31,6 +32,12 @@ pub struct PutArguments {
     /// A metadata entry; may be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
+    /// A domain of the app, such as shop.example.com or '*.example.org'; may be repeated
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
+    /// A named port on the instance's IP address; may be repeated
+    #[arg(long = "port", value_name = "NAME=PORT", value_parser = parse_named_port)]
+    ports: Vec<(String, u16)>,
     /// Make the instance unroutable this long after its last write; repeat the command to renew
     #[arg(long, value_name = "SECONDS")]
     ttl_seconds: Option<u32>,
@@ -57,13 +64,30 @@ pub(super) fn parse_metadata_entry(text: &str) -> Result<(String, String), &'sta
     text.split_once('=').map(|(key, value)| (key.to_owned(), value.to_owned())).ok_or("expected KEY=VALUE")
 }
 
+fn parse_named_port(text: &str) -> Result<(String, u16), &'static str> {
+    let port = text.split_once('=').and_then(|(name, number)| Some((name.to_owned(), number.parse().ok()?)));
+    port.ok_or("expected NAME=PORT, such as grpc=9000")
+}
+
+/// Fails if a name is repeated.
+pub(super) fn collect_ports(ports: Vec<(impl ToString, u16)>) -> Result<BTreeMap<String, u16>, String> {
+    let mut numbers = BTreeMap::new();
+    for (name, number) in ports {
+        if numbers.insert(name.to_string(), number).is_some() {
+            return Err(format!("port {:?} is repeated", name.to_string()));
+        }
+    }
+    Ok(numbers)
+}
+
 pub(super) async fn put_instance(session: &Session, arguments: PutArguments) -> Result<Commit, Error> {
-    let PutArguments { id, app, address, state, weight, metadata, ttl_seconds, .. } = arguments;
+    let PutArguments { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, .. } = arguments;
     let interval_seconds = arguments.check_interval_seconds;
     let http_check = arguments.check_http.map(|path| Check::Http { path, interval_seconds });
     let check = http_check.or(arguments.check_tcp.then_some(Check::Tcp { interval_seconds }));
     let summary = format!("Wrote {id}: {app} {address} {state}");
-    let row = Row { id, app, address, state, weight, metadata: metadata.into_iter().collect(), ttl_seconds, check };
+    let (metadata, ports) = (metadata.into_iter().collect(), collect_ports(ports).map_err(Error::Invalid)?);
+    let row = Row { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check };
     let version = session.client.commit_transaction(&[Change::Upsert(row)]).await?;
     Ok(Commit { version, summary })
 }

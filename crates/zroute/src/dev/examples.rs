@@ -60,7 +60,7 @@ pub(super) async fn load_instances(fleet: &Fleet) -> Result<Vec<ExampleInstance>
 pub(super) async fn run_background_writes(fleet: &Fleet) -> Result<()> {
     let address = start_backend(format!("Hello from {BUSY_APP}\n")).await?;
     loop {
-        for state in State::ALL {
+        for state in [State::Starting, State::Running, State::Draining, State::Stopped] {
             for (index, node) in BUSY_SERVERS.iter().cycle().take(BUSY_INSTANCE_COUNT).enumerate() {
                 let row = Row { state, ..Row::new(format!("{BUSY_APP}-{index}"), BUSY_APP, address) };
                 // The user may have killed or paused this agent.

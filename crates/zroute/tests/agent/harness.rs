@@ -216,6 +216,14 @@ impl TestAgent {
         self.start().await
     }
 
+    /// Returns whether the command with the space-separated `arguments` succeeded, and its output.
+    pub(crate) fn run_cli(&self, arguments: &str) -> (bool, String) {
+        let mut command = create_command();
+        let output =
+            command.args(arguments.split(' ')).env("ZROUTE_API_ADDR", &self.status.api_address).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    }
+
     pub(crate) fn read_log(&self) -> String {
         fs::read_to_string(self.get_path("stderr")).unwrap_or_default()
     }

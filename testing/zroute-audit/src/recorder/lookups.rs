@@ -65,6 +65,8 @@ pub(super) fn look_up_app(node: &Node, app: &str) -> Vec<(RowKey, Stamp)> {
             node: instance.node().to_owned(),
             region: instance.region().to_owned(),
             version: instance.version,
+            hosts: Vec::new(),
+            ports: Default::default(),
             ttl_seconds: None,
             check: None,
         };

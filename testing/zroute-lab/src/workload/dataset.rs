@@ -261,6 +261,8 @@ impl Dataset {
             address: self.build_address(row, generation),
             state,
             weight: self.get_weight(row, generation),
+            hosts: Vec::new(),
+            ports: Default::default(),
             ttl_seconds: None,
             check: None,
             metadata,

@@ -70,7 +70,21 @@ pub(crate) fn build_route(dataset: &Dataset, row: u32, generation: u32, version:
     let zroute_client::Row { id, app, address, state, weight, metadata, .. } = written;
     let owner = dataset.get_owner(row);
     let (node, region) = (dataset.node_names[owner].clone(), dataset.region_names[dataset.node_regions[owner]].clone());
-    Route { id, app, address, state, weight, metadata, node, region, version, ttl_seconds: None, check: None }
+    Route {
+        id,
+        app,
+        address,
+        state,
+        weight,
+        metadata,
+        node,
+        region,
+        version,
+        hosts: Vec::new(),
+        ports: Default::default(),
+        ttl_seconds: None,
+        check: None,
+    }
 }
 
 #[cfg(test)]

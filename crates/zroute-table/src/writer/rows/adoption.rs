@@ -1,9 +1,9 @@
 //! Indexing the validated records of a previous writer.
 
-use super::{RowStore, decode_row, get_id, get_record, is_indexed};
+use super::{RowStore, decode_row, get_id, get_record, get_trie_kind, is_indexed};
 use crate::{
     OwnerIndex,
-    layout::hash_id,
+    layout::{directory::TrieKind, hash_id},
     writer::{heap::Heap, trie::Toggle},
 };
 
@@ -13,8 +13,10 @@ impl RowStore {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
         let id_hash = hash_id(id, self.seed);
         match (is_indexed(heap, offset), is_in_trie) {
-            (true, true) => {}
-            (false, false) => self.unrouted_rows.set_presence(self.create_toggle(heap, offset).into(), true),
+            (true, true) if get_trie_kind(heap, offset) == TrieKind::Routes => {}
+            (true, true) | (false, false) => {
+                self.unrouted_rows.set_presence(self.create_toggle(heap, offset).into(), true)
+            }
             (is_routed, _) => self.set_routed(heap, offset, is_routed),
         }
         // A kill within a move leaves both records. No reader has seen a change, so either may stay.

@@ -10,16 +10,19 @@ use arrayvec::ArrayVec;
 pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
 use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, is_indexed, summarize_row};
-pub(super) use self::records::{decode_row, get_app, get_record, have_same_app};
+pub(super) use self::records::{decode_row, get_app, get_record, get_trie_kind, have_same_app};
 use self::unrouted::UnroutedRows;
-use super::{block_cache::PrefetchCounts, heap::Heap, id_index::IdIndex, templates::Templates, trie::Toggle};
+use super::{
+    block_cache::PrefetchCounts, heap::Heap, hosts::RecordChange, id_index::IdIndex, templates::Templates, trie::Toggle,
+};
 use crate::{
     OwnerIndex, RegionIndex, Row, RowSummary, Standing, Withdrawal,
     label::pack_words,
     layout::{
+        directory::TrieKind,
         hash_id, hash_label,
         record::{
-            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, decode_origin, encode_record,
+            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, claims_hosts, decode_origin, encode_record,
             prefetch_record, replace_standing,
         },
         trie::{Entry, Key},
@@ -46,6 +49,8 @@ pub(super) struct RowStore {
     pub(super) added_records: Vec<u32>,
     /// The offset and header of each record that the next commit retires.
     pub(super) replaced_records: Vec<(usize, RecordHeader)>,
+    /// The uncommitted changes to the host index.
+    pub(super) host_changes: Vec<RecordChange>,
     pub(super) app_runs: AppRuns,
     pub(super) templates: Templates,
     pub(super) unrouted_rows: UnroutedRows,
@@ -173,7 +178,9 @@ impl RowStore {
     pub(super) fn set_row_standing(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str, standing: Standing) {
         let Some(offset) = self.find_record(heap, owner, id) else { return };
         let was_indexed = is_indexed(heap, offset);
+        self.count_hosts(heap, offset, -1);
         heap.memory.store(offset + PORT_WORD, replace_standing(heap.memory.load(offset + PORT_WORD), standing));
+        self.count_hosts(heap, offset, 1);
         if is_indexed(heap, offset) != was_indexed {
             self.set_routed(heap, offset, !was_indexed);
         }
@@ -243,11 +250,21 @@ impl RowStore {
             self.discard_record(heap, replaced, id_hash);
         }
         let key = Key::new(region.0, owner.0, id_hash);
-        let toggle = Toggle { app_hash, app_run, key, entry: Entry::from_record(header, offset), is_removal: false };
-        if row.is_serving() {
+        let (kind, entry) = (TrieKind::from_state(row.state), Entry::from_record(header, offset));
+        let toggle = Toggle { app_hash: kind.convert_hash(app_hash), kind, app_run, key, entry, is_removal: false };
+        if row.is_indexed() {
             self.push_toggle(toggle);
-        } else {
+        }
+        if !row.is_serving() {
             self.unrouted_rows.set_presence(toggle.into(), true);
+        }
+    }
+
+    /// Queues a change by `delta` of the row count of each host of the record at `offset`.
+    #[inline]
+    fn count_hosts(&mut self, heap: &Heap, offset: usize, delta: i32) {
+        if claims_hosts(heap.memory.load(offset + PORT_WORD)) {
+            self.host_changes.push(RecordChange { offset: offset as u32, delta });
         }
     }
 
@@ -261,6 +278,7 @@ impl RowStore {
         id: &[u8],
         id_hash: u32,
     ) -> Option<usize> {
+        self.count_hosts(heap, offset, 1);
         let Owner { record_word_count, records, .. } =
             self.owners[usize::from(header.get_owner())].as_mut().expect(VALID_OWNER);
         *record_word_count += header.get_word_count();
@@ -290,7 +308,8 @@ impl RowStore {
     pub(super) fn move_record(&mut self, heap: &Heap, offset: usize, copy: usize) -> bool {
         let toggle = self.create_toggle(heap, offset);
         self.redirect_id(OwnerIndex(toggle.entry.get_owner()), toggle.key.0 as u32, offset, copy);
-        !self.unrouted_rows.move_row(toggle.into(), copy as u32)
+        self.unrouted_rows.move_row(toggle.into(), copy as u32);
+        is_indexed(heap, offset)
     }
 
     fn redirect_id(&mut self, owner: OwnerIndex, id_hash: u32, offset: usize, new_offset: usize) {
@@ -345,19 +364,21 @@ impl RowStore {
         }
     }
 
-    /// Moves a current record between its trie and `unrouted_rows`.
+    /// Adds a current record to its trie or removes it. A startable row is in `unrouted_rows` either way.
     fn set_routed(&mut self, heap: &Heap, offset: usize, is_routed: bool) {
         let toggle = Toggle { is_removal: !is_routed, ..self.create_toggle(heap, offset) };
         self.push_toggle(toggle);
-        self.unrouted_rows.set_presence(toggle.into(), !is_routed);
+        self.unrouted_rows.set_presence(toggle.into(), !is_routed || toggle.kind == TrieKind::Startable);
     }
 
     pub(super) fn create_toggle(&self, heap: &Heap, offset: usize) -> Toggle {
         let (header, bytes) = get_record(heap, offset);
         let [_, id, metadata, _] = header.get_text_offsets();
         let region = self.get_owner(OwnerIndex(header.get_owner())).region;
+        let kind = get_trie_kind(heap, offset);
         Toggle {
-            app_hash: hash_label(get_app(heap, offset), self.seed),
+            app_hash: kind.convert_hash(hash_label(get_app(heap, offset), self.seed)),
+            kind,
             app_run: AppRun::default(),
             key: Key::new(region.0, header.get_owner(), hash_id(&bytes[id..metadata], self.seed)),
             entry: Entry::from_record(header, offset),
@@ -372,12 +393,15 @@ impl RowStore {
         let region = self.get_owner(OwnerIndex(header.get_owner())).region;
         let (app_hash, app_run) = self.app_runs.record_change(get_app(heap, offset), self.seed);
         let (key, entry) = (Key::new(region.0, header.get_owner(), id_hash), Entry::from_record(header, offset));
-        let toggle = Toggle { app_hash, app_run, key, entry, is_removal: true };
-        if is_indexed(heap, offset) {
+        let (kind, is_in_trie) = (get_trie_kind(heap, offset), is_indexed(heap, offset));
+        let toggle = Toggle { app_hash: kind.convert_hash(app_hash), kind, app_run, key, entry, is_removal: true };
+        if is_in_trie {
             self.toggles.push(toggle);
-        } else {
+        }
+        if !is_in_trie || kind == TrieKind::Startable {
             self.unrouted_rows.set_presence(toggle.into(), false);
         }
+        self.count_hosts(heap, offset, -1);
         self.replaced_records.push((offset, header));
         self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
         self.row_count -= 1;

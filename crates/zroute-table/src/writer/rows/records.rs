@@ -4,7 +4,8 @@ use crate::{
     Row, RowSummary, Withdrawal,
     label::are_labels_equal,
     layout::{
-        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, is_record_serving, summarize_record},
+        directory::TrieKind,
+        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, is_record_indexed, summarize_record},
         template::decode_template,
     },
     writer::{heap::Heap, templates::get_template},
@@ -65,5 +66,10 @@ pub(super) fn get_withdrawal(heap: &Heap, offset: usize) -> Option<Withdrawal> {
 }
 
 pub(super) fn is_indexed(heap: &Heap, offset: usize) -> bool {
-    is_record_serving(get_record(heap, offset).1) && !is_withdrawn(heap, offset)
+    is_record_indexed(get_record(heap, offset).1) && !is_withdrawn(heap, offset)
+}
+
+#[inline]
+pub(in crate::writer) fn get_trie_kind(heap: &Heap, offset: usize) -> TrieKind {
+    TrieKind::from_state(RecordHeader(heap.memory.load(offset)).get_state(heap.memory.load(offset + PORT_WORD)))
 }

@@ -1,4 +1,4 @@
-//! The ordered set of the rows that are stored but in no trie.
+//! The ordered set of the rows that are stored but not routed.
 //!
 //! Only listings read it, and every stop and start of an instance writes it. A single update of a B-tree misses the cache
 //! at each level, so updates are appended to a buffer and applied together, in order. See `journal/measurements/steady-cost.md`.
@@ -10,7 +10,7 @@ use crate::{layout::trie::Key, writer::trie::Toggle};
 /// Every listing scans the buffer.
 const MAX_BUFFERED_UPDATES: usize = 1024;
 
-/// A row that is stored but in no trie.
+/// A row that is stored but not routed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::writer) struct UnroutedRow {
     pub(in crate::writer) app_hash: u32,
@@ -19,8 +19,8 @@ pub(in crate::writer) struct UnroutedRow {
 }
 
 impl From<Toggle> for UnroutedRow {
-    fn from(Toggle { app_hash, key, entry, .. }: Toggle) -> Self {
-        Self { app_hash, key, offset: entry.get_offset() as u32 }
+    fn from(Toggle { app_hash, kind, key, entry, .. }: Toggle) -> Self {
+        Self { app_hash: kind.convert_hash(app_hash), key, offset: entry.get_offset() as u32 }
     }
 }
 

@@ -9,14 +9,15 @@ use zroute_proto::{MAX_TTL_SECONDS, Upsert};
 use super::address::parse_address;
 use super::check::{borrow_check, parse_check};
 use super::field::Field;
+use super::hosts_and_ports::{parse_hosts, parse_ports};
 use super::value::{Key, Value};
 use super::{Form, Parser};
 use crate::api::error::{ApiError, ApiResult, quote_value};
 use crate::api::parameters::{EXPECTED_STATES, parse_state};
 
 /// The fields of a change, in requests and in the files of `zroute apply`.
-pub(crate) const WRITABLE_FIELDS: [&str; 9] =
-    ["op", "id", "app", "address", "state", "weight", "metadata", "ttl_seconds", "check"];
+pub(crate) const WRITABLE_FIELDS: [&str; 11] =
+    ["op", "id", "app", "address", "state", "weight", "metadata", "hosts", "ports", "ttl_seconds", "check"];
 /// The additional fields of a listed row. They are ignored, except that `node` must be the writing node.
 pub(crate) const READ_ONLY_FIELDS: [&str; 4] = ["node", "region", "version", "routable"];
 
@@ -36,8 +37,8 @@ impl ChangeSeed<'_, '_> {
     }
 
     /// The outer error is about a field's JSON value, and the inner one about a rule of the protocol.
-    fn add_change(&mut self, fields: &[Field<'_>; 9]) -> Result<ApiResult<()>, String> {
-        let [op, id, app, address, state, weight, metadata, ttl_seconds, check] = fields;
+    fn add_change(&mut self, fields: &[Field<'_>; WRITABLE_FIELDS.len()]) -> Result<ApiResult<()>, String> {
+        let [op, id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check] = fields;
         let id = match self.0.form {
             Form::Row { path_id } if id.value.is_none() => path_id,
             Form::Row { path_id } => id
@@ -53,6 +54,8 @@ impl ChangeSeed<'_, '_> {
             };
         }
         let check = if let Some(Value::Raw(json)) = &check.value { Some(parse_check(json)?) } else { None };
+        let hosts = if let Some(Value::Raw(json)) = &hosts.value { parse_hosts(json)? } else { Vec::new() };
+        let ports = if let Some(Value::Raw(json)) = &ports.value { parse_ports(json)? } else { Vec::new() };
         let row = Upsert {
             id,
             app: app.get_label()?,
@@ -60,6 +63,8 @@ impl ChangeSeed<'_, '_> {
             state: state.parse_string(EXPECTED_STATES, parse_state)?,
             weight: weight.get_integer(u16::MAX)?.unwrap_or(DEFAULT_WEIGHT),
             metadata: metadata.get_metadata()?,
+            hosts: &hosts,
+            ports: &ports,
             ttl_seconds: ttl_seconds.get_integer(MAX_TTL_SECONDS)?,
             check: check.as_ref().map(borrow_check),
         };
@@ -95,7 +100,9 @@ impl<'de> Visitor<'de> for ChangeSeed<'_, '_> {
             let index =
                 WRITABLE_FIELDS.into_iter().position(|name| name == key).filter(|index| *index >= first_allowed);
             let result = match index.map(|index| &mut fields[index]) {
-                Some(field) if field.name == "check" => field.set_value(Value::Raw(entries.next_value()?)),
+                Some(field) if matches!(field.name, "hosts" | "ports" | "check") => {
+                    field.set_value(Value::Raw(entries.next_value()?))
+                }
                 Some(field) => field.set_value(entries.next_value()?),
                 None if key == "node" => self.check_owner(entries.next_value()?),
                 None if READ_ONLY_FIELDS.contains(&&*key) => entries.next_value().map(|IgnoredAny| Ok(()))?,

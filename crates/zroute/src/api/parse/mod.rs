@@ -4,6 +4,7 @@ mod address;
 mod change;
 mod check;
 mod field;
+mod hosts_and_ports;
 mod value;
 
 use std::fmt;
@@ -15,6 +16,7 @@ use zroute_proto::{ChangeSet, ChangeSetBuilder};
 use self::change::ChangeSeed;
 pub(crate) use self::change::{READ_ONLY_FIELDS, WRITABLE_FIELDS};
 pub(crate) use self::check::{borrow_check, parse_check};
+pub(crate) use self::hosts_and_ports::{parse_hosts, parse_ports};
 use self::value::Value;
 use super::error::{ApiError, ApiResult};
 

@@ -12,7 +12,8 @@ use serde_json::value::RawValue;
 use zroute_client::{Change, Check, DEFAULT_WEIGHT, Row};
 
 use super::{ParseError, Source};
-use crate::api::{READ_ONLY_FIELDS, WRITABLE_FIELDS, parse_check};
+use crate::api::{READ_ONLY_FIELDS, WRITABLE_FIELDS, parse_check, parse_hosts, parse_ports};
+use crate::cli::writes::collect_ports;
 
 /// A string that is copied only if it has an escape sequence.
 #[derive(Deserialize)]
@@ -101,6 +102,16 @@ impl<'a> Entry<'a> {
         Ok(metadata)
     }
 
+    fn parse_hosts(&self, field: &RawValue) -> Result<Vec<String>, ParseError> {
+        let hosts = parse_hosts(field).map_err(|cause| self.source.create_error(field, cause))?;
+        Ok(hosts.into_iter().map(Cow::into_owned).collect())
+    }
+
+    fn parse_ports(&self, field: &RawValue) -> Result<BTreeMap<String, u16>, ParseError> {
+        let ports = parse_ports(field).and_then(collect_ports);
+        ports.map_err(|cause| self.source.create_error(field, cause))
+    }
+
     /// Parses `field` as the API does, but with names in any letter case and with `null` for an absent value.
     fn parse_check(&self, field: &'a RawValue) -> Result<Check, ParseError> {
         let normalized = serde_json::from_str(field.get()).and_then(|Fields(fields)| {
@@ -118,9 +129,12 @@ impl<'a> Entry<'a> {
             id,
             app: self.parse_string("app", "a string")?,
             address: self.parse_string("address", "\"IP:PORT\", with an IPv6 address in brackets")?,
-            state: self.parse_string("state", "\"starting\", \"running\", \"draining\" or \"stopped\"")?,
+            state: self
+                .parse_string("state", "\"starting\", \"running\", \"draining\", \"stopped\" or \"suspended\"")?,
             weight: weight.map_or(DEFAULT_WEIGHT, NonZeroU16::get),
             metadata: self.parse_metadata()?,
+            hosts: self.find_field("hosts").map_or(Ok(Vec::new()), |field| self.parse_hosts(field))?,
+            ports: self.find_field("ports").map_or(Ok(BTreeMap::new()), |field| self.parse_ports(field))?,
             ttl_seconds: self.decode_optional("ttl_seconds", "a positive integer, without quotes")?,
             check: self.find_field("check").map(|field| self.parse_check(field)).transpose()?,
         })

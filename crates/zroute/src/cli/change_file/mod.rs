@@ -113,7 +113,7 @@ pub(super) fn parse_changes(
         let change = parse_entry(source, entry, fields, node)?;
         let mut builder = ChangeSetBuilder::default();
         let (id, result) = match &change {
-            Change::Upsert(row) => (&row.id, builder.push_row(borrow_row(row))),
+            Change::Upsert(row) => (&row.id, push_row(&mut builder, row)),
             Change::Delete { id } => (id, builder.push_delete(id)),
         };
         result
@@ -145,10 +145,13 @@ pub(super) fn parse_changes(
     Ok(())
 }
 
-fn borrow_row(row: &Row) -> Upsert<'_> {
-    let &Row { ref id, ref app, address, state, weight, ref metadata, ttl_seconds, ref check } = row;
+fn push_row(builder: &mut ChangeSetBuilder, row: &Row) -> Result<(), InvalidChange> {
+    let &Row { ref id, ref app, address, state, weight, ref metadata, ref hosts, ref ports, ttl_seconds, ref check } =
+        row;
     let (state, check) = (State::ALL[state as usize], check.as_ref().map(borrow_check));
-    Upsert { id, app, address, state, weight, metadata, ttl_seconds, check }
+    let hosts = &Vec::from_iter(hosts.iter().map(Into::into));
+    let ports = &Vec::from_iter(ports.iter().map(|(name, number)| (name.into(), *number)));
+    builder.push_row(Upsert { id, app, address, state, weight, metadata, hosts, ports, ttl_seconds, check })
 }
 
 fn describe_invalid_change(error: &InvalidChange) -> String {

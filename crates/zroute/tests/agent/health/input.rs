@@ -6,14 +6,7 @@ use serde_json::json;
 use zroute_client::{Check, InstanceFilter, Row, State};
 
 use super::backend::{Backend, OK};
-use crate::harness::{TestAgent, create_command};
-
-/// Returns whether the command succeeded, and its output.
-fn run_cli(agent: &TestAgent, arguments: &str) -> (bool, String) {
-    let mut command = create_command();
-    let output = command.args(arguments.split(' ')).env("ZROUTE_API_ADDR", &agent.status.api_address).output().unwrap();
-    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
-}
+use crate::harness::TestAgent;
 
 async fn get_row(agent: &TestAgent) -> Row {
     let instances = agent.client.list_instances(&InstanceFilter::default()).await.unwrap().collect().await.unwrap();
@@ -64,22 +57,21 @@ async fn bad_lease_check_or_address_names_the_field_and_the_value_and_changes_no
 async fn commands_and_files_write_and_keep_the_lease_and_the_check() {
     let (agent, backend) = (TestAgent::start_single().await, Backend::start(OK).await);
     let put = format!("put a --app web --address {}", backend.address);
-    assert!(run_cli(&agent, &format!("{put} --check-tcp")).0);
+    assert!(agent.run_cli(&format!("{put} --check-tcp")).0);
     assert_eq!(get_row(&agent).await, backend.create_tcp_row("a"));
-    assert!(!run_cli(&agent, &format!("{put} --check-tcp --check-http /")).0);
-    assert!(!run_cli(&agent, &format!("{put} --check-interval-seconds 5")).0);
+    assert!(!agent.run_cli(&format!("{put} --check-tcp --check-http /")).0);
+    assert!(!agent.run_cli(&format!("{put} --check-interval-seconds 5")).0);
 
     let path = format!("/{}", "x".repeat(199));
-    assert!(run_cli(&agent, &format!("{put} --ttl-seconds 86400 --check-http {path} --check-interval-seconds 3600")).0);
+    assert!(agent.run_cli(&format!("{put} --ttl-seconds 86400 --check-http {path} --check-interval-seconds 3600")).0);
     let check = Some(Check::Http { path, interval_seconds: 3600 });
     let row = Row { ttl_seconds: Some(86_400), check, ..backend.create_tcp_row("a") };
     agent.wait_for_routes_while_fresh("web", &["a"]).await;
-    let (file, listing) = (agent.get_path("rows.jsonl"), run_cli(&agent, "instances --json").1);
-    assert!(run_cli(&agent, "stop a").0);
+    let (file, listing) = (agent.get_path("rows.jsonl"), agent.run_cli("instances --json").1);
+    assert!(agent.run_cli("stop a").0);
     assert_eq!(get_row(&agent).await, Row { state: State::Stopped, ..row.clone() });
 
-    let apply_text =
-        |text: &str| fs::write(&file, text).map(|()| run_cli(&agent, &format!("apply {}", file.display())));
+    let apply_text = |text: &str| fs::write(&file, text).map(|()| agent.run_cli(&format!("apply {}", file.display())));
     assert!(apply_text(&listing).unwrap().0);
     assert_eq!(get_row(&agent).await, row);
     for (valid, invalid, expected) in

@@ -1,0 +1,182 @@
+//! The host index.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+use proptest::prelude::*;
+use zroute_table::{
+    HostMatch, LookupError, MetadataParts, OwnerIndex, OwnerVisibility, Reader, Row, Standing, State, Writer,
+};
+
+use crate::{
+    fixture::{add_owners, create_anonymous_table, create_row, run_on_tmpfs},
+    full::fill_table,
+};
+
+fn encode_hosts<'a>(hosts: impl IntoIterator<Item = &'a str>) -> Vec<u8> {
+    let mut metadata = Vec::new();
+    MetadataParts::append_trailer(&mut metadata, hosts, []);
+    metadata
+}
+
+fn write_hosts(writer: &mut Writer, owner: OwnerIndex, id: &str, app: &str, hosts: &[&str]) {
+    let metadata = &encode_hosts(hosts.iter().copied());
+    writer.upsert_row(owner, &Row { metadata, state: State::Stopped, ..create_row(id, app) });
+}
+
+fn describe_match(found: HostMatch) -> String {
+    match found {
+        HostMatch::App(app) => app.to_string(),
+        HostMatch::Unknown => "(unknown)".into(),
+        HostMatch::Conflict => "(conflict)".into(),
+    }
+}
+
+fn resolve_host(reader: &Reader, host: &str) -> String {
+    describe_match(reader.resolve_host(host).unwrap())
+}
+
+#[test]
+fn exact_name_precedes_the_longest_wildcard() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    write_hosts(&mut writer, owners[0], "a", "outer", &["*.example.org"]);
+    write_hosts(&mut writer, owners[0], "b", "inner", &["*.eu.example.org"]);
+    write_hosts(&mut writer, owners[0], "c", "shop", &["shop.eu.example.org", "10.0.0.1"]);
+    writer.commit();
+    writer.set_owner_visibility(owners[0], OwnerVisibility::Hidden);
+    let too_long = format!("{}.example.org", "a".repeat(250));
+    let cases = [
+        ("shop.eu.example.org", "shop"),
+        ("Shop.EU.example.org.:8443", "shop"),
+        ("10.0.0.1:80", "shop"),
+        ("www.shop.eu.example.org", "inner"),
+        ("eu.example.org", "outer"),
+        ("a.b.c.example.org", "outer"),
+    ];
+    let unknown = ["example.org", ".example.org", "myexample.org", "", ".", ":80", "[::1]:80", "é", &too_long];
+    for (host, expected) in cases.into_iter().chain(unknown.map(|host| (host, "(unknown)"))) {
+        assert_eq!(resolve_host(&reader, host), expected, "{host}");
+    }
+    let allocations = allocation_counter::measure(|| assert!(reader.resolve_host("WWW.eu.example.org").is_ok()));
+    assert_eq!(allocations.count_total, 0);
+}
+
+#[test]
+fn only_an_exact_match_is_fresh_while_rows_are_missing() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    write_hosts(&mut writer, owners[0], "a", "web", &["*.example.org", "www.example.org"]);
+    writer.commit();
+    writer.set_rows_missing(true);
+    assert_eq!(resolve_host(&reader, "www.example.org"), "web");
+    assert!(matches!(reader.resolve_host("a.example.org"), Err(LookupError::Stale(HostMatch::App(_)))));
+    assert_eq!(reader.resolve_host("example.com"), Err(LookupError::Stale(HostMatch::Unknown)));
+}
+
+#[test]
+fn host_that_moves_in_one_commit_always_has_one_app() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::create(directory.path().join("table")).unwrap();
+    let (owner, reader) = (add_owners(&mut writer, 1, 1)[0], writer.create_reader().unwrap());
+    let (apps, is_done) = (["blue", "a-green-app-with-a-long-name"], AtomicBool::new(false));
+    write_hosts(&mut writer, owner, "0", apps[0], &["www.example.org"]);
+    writer.commit();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::Relaxed) {
+                let found = reader.resolve_host("www.example.org").or_else(LookupError::into_last_known).unwrap();
+                assert!(apps.contains(&&*describe_match(found)), "{found:?}");
+            }
+        });
+        for index in 1..100_000 {
+            writer.delete_row(owner, &(index - 1).to_string());
+            write_hosts(&mut writer, owner, &index.to_string(), apps[index % 2], &["www.example.org"]);
+            writer.commit();
+        }
+        is_done.store(true, Ordering::Relaxed);
+    });
+}
+
+#[test]
+fn hosts_without_space_are_stale_until_maintenance_adds_them() {
+    run_on_tmpfs("2m", |directory| {
+        let mut writer = Writer::create(directory.join("table")).unwrap();
+        let (owners, reader) = (add_owners(&mut writer, 2, 1), writer.create_reader().unwrap());
+        write_hosts(&mut writer, owners[0], "a", "first", &["shared.test"]);
+        write_hosts(&mut writer, owners[0], "b", "a-second-app-with-a-long-name", &["shared.test"]);
+        writer.commit();
+        for id in (0..250).map(|index| format!("{index:04000}")) {
+            writer.upsert_row(owners[1], &Row { metadata: id.as_bytes(), ..create_row(&id[3990..], "large") });
+        }
+        let mut hosts = Vec::<String>::new();
+        while hosts.iter().rev().take(32).all(|host| reader.resolve_host(host).is_ok()) {
+            writer.reserve(1, 1000).unwrap();
+            let added = Vec::from_iter((hosts.len()..hosts.len() + 32).map(|index| format!("{index}.test")));
+            write_hosts(&mut writer, owners[0], &added[0], "web", &Vec::from_iter(added.iter().map(String::as_str)));
+            writer.commit();
+            writer.renew_freshness();
+            hosts.extend(added);
+        }
+        fill_table(&mut writer, &owners[1..]);
+        writer.delete_row(owners[0], "a");
+        writer.commit();
+        writer.renew_freshness();
+        assert_eq!(resolve_host(&reader, "shared.test"), "a-second-app-with-a-long-name");
+        let missing = Vec::from_iter(hosts.iter().filter(|host| reader.resolve_host(host).is_err()));
+        assert_eq!(reader.resolve_host(missing[0]), Err(LookupError::Stale(HostMatch::Unknown)));
+        writer.remove_owner(owners[1]);
+        // The first pass fails a reservation, and the second compacts the table.
+        (0..2).for_each(|_| while writer.run_maintenance() {});
+        writer.renew_freshness();
+        assert!(missing.iter().all(|host| resolve_host(&reader, host) == "web"));
+        assert_eq!(resolve_host(&reader, "other.test"), "(unknown)");
+    });
+}
+
+proptest! {
+    #[test]
+    fn index_matches_the_stored_rows(steps in prop::collection::vec((0..10_u8, 0..12_usize, 0..3_usize, 0..16_u8), 1..200)) {
+        const HOSTS: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];
+        let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+        let (mut rows, empty_bytes) = (BTreeMap::new(), writer.get_live_bytes());
+        for (kind, id, app, mask) in steps {
+            let (id, app) = (id.to_string(), ["web", "api", "an-app-with-a-long-name"][app]);
+            let hosts = Vec::from_iter((0..4).filter(|index| mask >> index & 1 != 0).map(|index| HOSTS[index]));
+            match kind {
+                0..3 => {
+                    write_hosts(&mut writer, owners[0], &id, app, &hosts);
+                    rows.insert(id, (app, hosts, true));
+                }
+                3..6 => {
+                    writer.delete_row(owners[0], &id);
+                    rows.remove(&id);
+                }
+                6 => {
+                    let is_listed = mask % 2 == 0;
+                    writer.set_row_standing(owners[0], &id, if is_listed { Standing::Conflict } else { Standing::Removed });
+                    rows.entry(id).and_modify(|row| row.2 = is_listed);
+                }
+                _ => {
+                    writer.commit();
+                    if kind == 7 {
+                        writer = Writer::reopen_anonymous(writer).unwrap();
+                    }
+                    for host in HOSTS {
+                        let rows = rows.values().filter(|row| row.2 && row.1.contains(&host));
+                        let expected = match Vec::from_iter(BTreeSet::from_iter(rows.map(|row| row.0)))[..] {
+                            [] => "(unknown)",
+                            [app] => app,
+                            _ => "(conflict)",
+                        };
+                        prop_assert_eq!(resolve_host(&reader, host), expected);
+                    }
+                }
+            }
+        }
+        writer.remove_owner(owners[0]);
+        prop_assert!(HOSTS.iter().all(|host| resolve_host(&reader, host) == "(unknown)"));
+        prop_assert!(writer.get_live_bytes() < empty_bytes + 1024);
+    }
+}
