@@ -11,6 +11,7 @@ use crate::{Instance, MemberStatus};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "type", rename_all = "lowercase")]
+#[allow(clippy::large_enum_variant, reason = "most events are upserts")]
 pub enum WatchEvent {
     /// A row was created or changed, or is part of a snapshot.
     Upsert(Instance),
