@@ -137,7 +137,7 @@ impl Evidence {
         self.views[observer].is_ready && self.views[observer].fresh_until > self.now
     }
 
-    /// Whether `host` has lost its disk and has not found the fleet, has the address of no running host, and no
+    /// Whether `host` has lost its disk or changed its address, has not found the fleet, has the address of no running host, and no
     /// running host has its address. Hosts behind a cut do not count. It has to wait for a seed.
     pub(crate) fn is_undiscoverable(&self, host: HostIndex) -> bool {
         let has_address = |holder: HostIndex, other: HostIndex| {
@@ -161,7 +161,7 @@ impl Evidence {
         let is_lone_copy = health.boot.host != host && !(0..self.views.len()).any(is_other_name);
         health.is_waiting_clone
             || is_lone_copy
-            || self.owners[self.get_owner(host)].has_lost_disk
+            || (self.owners[self.get_owner(host)].has_lost_disk || health.changed_address.is_some())
                 && !self.is_fresh(host)
                 && !(0..self.views.len()).any(is_contact)
     }
