@@ -71,4 +71,4 @@ By another model, which wrote none of these. It read them, and ran neither Pytho
 | The join laws, and bounded metadata | Not checked | `replica_tests.rs` has random merges |
 
 The checker of answers judges only rows that the observer holds. P3 and the checker of healthy routes cover missing ones, within their exemptions.
-`check_departure` is stricter than its comment says: convergence erases the outages that should exempt a failed holder. That found [K710](../bugs/identity/k710-one-holder-after-a-fence.md).
+`check_departure` was stricter than its comment said: convergence erased the outages that should exempt a failed holder. That found [K710](../bugs/identity/k710-one-holder-after-a-fence.md).

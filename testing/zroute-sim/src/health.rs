@@ -88,6 +88,8 @@ pub(crate) struct HostHealth {
     pub(crate) undiscoverable_end: Time,
     /// When a process last exited for a duplicate name, and reported that a peer has its writes.
     pub(crate) departure_time: Option<Time>,
+    /// The other hosts that were connected to it then.
+    pub(crate) departure_peers: Vec<HostIndex>,
     /// When a ready process last ended.
     pub(crate) last_ready_time: Time,
     /// The regions with which the host has started.
@@ -227,6 +229,14 @@ impl Health {
         health.regions.extend(snapshot.regions);
         self.record_long_outage(now, host);
         self.record_process_state(now, host, ProcessState::Running);
+    }
+
+    /// Records that the process of `host` exits for a duplicate name. With `is_confirmed`, a peer must have its writes.
+    pub(crate) fn record_departure(&mut self, now: Time, host: HostIndex, is_confirmed: bool) {
+        let components = self.find_current_components(|_| true);
+        let peers = (0..components.len()).filter(|&peer| peer != host && components[peer] == components[host]);
+        self.hosts[host].departure_peers = peers.collect();
+        self.hosts[host].departure_time = is_confirmed.then_some(now);
     }
 
     /// Classifies the current outage of `host` as long, whatever its duration.

@@ -59,7 +59,8 @@ fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
     Ok(())
 }
 
-/// Checks that the fleet has the writes of `host`, if that has exited for a duplicate name and no holder has failed since.
+/// Checks that the fleet has the writes of `host`, if that has exited for a duplicate name, and one of the hosts that it
+/// could reach then has kept its table.
 fn check_departure(evidence: &Evidence, host: HostIndex) -> CheckResult {
     let (owner, health) = (evidence.get_owner(host), &evidence.health);
     let (history, knowledge) = (&evidence.owners[owner], &evidence.knowledge.hosts[host]);
@@ -67,8 +68,10 @@ fn check_departure(evidence: &Evidence, host: HostIndex) -> CheckResult {
         return Ok(());
     };
     let peers = (0..evidence.views.len()).filter(|&peer| peer != host);
+    let has_lost_table = |&peer: &HostIndex| evidence.owners[evidence.get_owner(peer)].table_loss_time > time;
     if health.hosts[host].state != ProcessState::Stopped
-        || peers.clone().any(|peer| health.hosts[peer].outage_end > time || !evidence.is_fresh(peer))
+        || peers.clone().any(|peer| !evidence.is_fresh(peer))
+        || health.hosts[host].departure_peers.iter().all(has_lost_table)
         || !history.collision_periods.is_empty()
         || history.removal_time.is_some()
         || history.last_purge_time > Time::ZERO

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub(crate) use self::convergence::{find_compared_components, find_divergence, get_convergence_hold_time};
-use crate::health::{Health, ProcessState, STABILITY_WINDOW};
+use crate::health::{Health, HostHealth, ProcessState, STABILITY_WINDOW};
 use crate::history::{Key, OwnerHistory, Setting};
 use crate::knowledge::Knowledge;
 use crate::view::{NodeView, OwnerView};
@@ -138,7 +138,7 @@ impl Evidence {
     }
 
     /// Whether `host` has lost its disk or changed its address, has not found the fleet, has the address of no running host, and no
-    /// running host has its address. Hosts behind a cut do not count. It has to wait for a seed.
+    /// running host has its address. Hosts behind a cut or in a long pause do not count. It has to wait for a seed.
     pub(crate) fn is_undiscoverable(&self, host: HostIndex) -> bool {
         let has_address = |holder: HostIndex, other: HostIndex| {
             let is_current =
@@ -147,8 +147,10 @@ impl Evidence {
                 || self.get_view(holder, other).address.is_some_and(is_current)
         };
         let is_contact = |other: HostIndex| {
+            let HostHealth { state, long_outage_end, .. } = self.health.hosts[other];
             other != host
-                && self.health.hosts[other].state != ProcessState::Stopped
+                && state != ProcessState::Stopped
+                && long_outage_end != Time::MAX
                 && !self.health.is_path_cut(host, other)
                 && !self.health.is_path_cut(other, host)
                 && (has_address(host, other) || has_address(other, host))

@@ -239,8 +239,8 @@ impl Simulation {
                     // A refused start offers nothing to a fleet that has lost all writers of its disk.
                     let may_be_foreign =
                         !self.evidence.views[host].is_ready && self.evidence.owners[owner].has_lost_disk;
-                    self.evidence.health.hosts[host].departure_time =
-                        (!may_be_foreign && !message.contains("no peer has confirmed")).then_some(now);
+                    let is_confirmed = !may_be_foreign && !message.contains("no peer has confirmed");
+                    self.evidence.health.record_departure(now, host, is_confirmed);
                     self.fence_messages.push((host, message));
                     return self.execute_action(Action::Stop(host));
                 }
