@@ -222,8 +222,11 @@ impl Health {
     ) {
         self.connection_ends[host] =
             snapshot.connection_ends[source].iter().map(|&end| end.min(snapshot_time)).collect();
+        let has_same_address =
+            |&other: &HostIndex| snapshot.hosts[other].changed_address == self.hosts[other].changed_address;
+        let known_hosts = snapshot.hosts[source].known_hosts.iter().copied().filter(has_same_address).collect();
         let (health, snapshot) = (&mut self.hosts[host], snapshot.hosts[source].clone());
-        (health.boot, health.known_hosts) = (snapshot.boot, snapshot.known_hosts);
+        (health.boot, health.known_hosts) = (snapshot.boot, known_hosts);
         (health.has_lost_table, health.is_waiting_clone, health.suspensions) = (false, false, snapshot.suspensions);
         health.suspensions.push(snapshot_time..now);
         health.regions.extend(snapshot.regions);
