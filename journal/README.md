@@ -49,6 +49,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [stop-summaries](design/stop-summaries.md) | How a node knows that it lacks a stop |
 | [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
 | [starts-and-exits](design/starts-and-exits.md) | Reboots without a quorum, departures, and `zroute leave` |
+| [unverified-rows](design/unverified-rows.md) | Rows from an old or empty disk, the two rules of the quorum, and what no design avoids |
 | [live-boot](design/live-boot.md) | Outdated link records, and one link for each process |
 | [cold-start](design/cold-start.md) | The start of a whole fleet |
 | [mass-restart](design/mass-restart.md) | The restart of most of a region |

@@ -11,3 +11,22 @@
 | `late_holder_drops_mutes.py` | Two peers restart | They also lose their tables | Tables now keep mutes, so the paused peer was not the last holder |
 | `unmute_during_start_loses_other_mutes.py` | An unmute is accepted while all peers pause | It is refused then, and repeated until it is accepted | An unmute is a write. The verdict is unchanged |
 | The cases of K471, K483, and K14 with `--restart` | Open | Fixed | They hold |
+
+## Unverified rows
+
+[The design](../design/unverified-rows.md) changes two outcomes: a start without a quorum accepts writes, and rows from an old or empty disk wait for every member.
+
+| Test | Old | New |
+| --- | --- | --- |
+| The simulator's checker of conflicts | A conflict needs a concurrent write | Or a write from before a start without a table that had a reason to distrust its disk, until all members have been connected for 20 s or have converged |
+| `old_disk_in_a_minority_waits_for_the_heal`, `regional_peer_that_has_missed_the_last_writes_is_no_quorum` (both renamed) | With a peer, not fresh and no write after a minute | No inherited row is routed at any 10 ms of that minute, and a new write is. Alone, the old assertion stays |
+| `removal_of_dead_members_ends_the_wait` | A removal makes the start fresh | Two removals route its inherited rows |
+| `region_that_is_cut_off_admits_its_own_server` | A backup routes row 1, and not the stopped row 0 | Row 0 is `stopped`, and row 1 is routed only after a write |
+| `lost_stop_yields_to_a_later_start_that_the_owner_recovers_afterwards` | Only row 1 is routed during the cut | Row 0 is `stopped`, and none is routed. The final assertion stays |
+| `owner_whose_holder_falls_silent_serves_its_backup_and_no_loaded_row` | The backup's rows are routed | Exactly those are held, and none is routed |
+| `owner_without_a_quorum_is_unrouted_until_it_is_ready` | Masked after 25 s | Deleted, since that start now ends. Its scenario is `running_instances_stay_routed_through_a_start_without_a_table_in_a_minority`, formerly an expected failure. Two tests of interrupted starts cover the mask |
+| `verdicts_after_an_old_disk_undo_no_lost_write`, `restart_after_unsaved_verdicts_drops_no_lost_row` | Their setups need leases and checks of inherited rows | The owner starts before its peers, or from a snapshot. Same assertions |
+| `flood_record_of_unfinished_start`, `refused_process_exits_while_the_survivor_waits_for_a_quorum` | Their setups need a start that is not ready beside a ready peer | The start is interrupted after 2.5 s, or the peer has rebooted. Same assertions |
+| `outdated_removal_reverts_drain_of_restored_server.py`, `restart_after_unsaved_verdicts_drops_the_lost_rows.py` | Their setups expect a backup's row to be routed during a cut | Each writes the row first. Same assertions |
+| `verdict_beside_lost_deletes_unroutes_healthy_row.py` | An empty disk, whose inherited row is no longer checked | A snapshot of the disk. Same assertion |
+| The simulator's checker of durability | An owner keeps each revision that it has shown | Except one that a removal may hide, as at its first table. A replacement beside a lagging peer is now fresh before the removal arrives |

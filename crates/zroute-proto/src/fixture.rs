@@ -127,6 +127,7 @@ pub(crate) fn create_writer_record() -> WriterRecord {
         start: FIRST_VERSION - 1,
         boot_id: BOOT_ID,
         table_id: 1,
+        min_verified_version: 0,
         parent: None,
         added: DotSet::default(),
     }

@@ -20,7 +20,7 @@ pub(crate) enum LifecycleState {
     Recovering,
     /// It has checked its disk, and fetches the other owners' rows.
     CatchingUp,
-    /// It has rebooted and lacks a quorum. It accepts writes, and its table is published as stale.
+    /// It has no table and lacks a quorum. It accepts writes, and its table is published as stale.
     AwaitingQuorum,
     /// Like `CatchingUp`, but it accepts writes, and its table is published as stale.
     CatchingUpPublished,

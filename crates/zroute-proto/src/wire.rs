@@ -302,8 +302,6 @@ pub enum Payload {
         missing: Box<DotSet>,
         /// The source is catching up after a long pause, and may yet hear of a later state.
         is_provisional: bool,
-        /// The source has been current with the receiver, and has not restarted, paused for long or been isolated since.
-        is_witness: bool,
         /// What the source's disk says of the fleet, during its own start.
         stored_fleet: Option<StoredFleet>,
         /// The removals of the receiver's name that the source knows.

@@ -12,3 +12,5 @@ Its inputs are those of a run without a replacement. This is the silent holder o
 a peer keeps a link to only one process of a name, and routed messages name no process; and a handover gives the survivor only the rows of its own name, so the holder can exit before the recovery.
 
 **Test.** `owner_recovers_a_write_that_only_one_of_two_namesakes_holds` is expected to fail.
+
+**In 0.4.0.** It still shows. The entry on [unverified rows](../../design/unverified-rows.md) has the proof that no start avoids it.

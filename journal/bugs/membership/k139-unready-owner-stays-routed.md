@@ -24,7 +24,9 @@ The first version used 15 s, the bound for a dead server. A start's own timeouts
 
 **Why a bound is unavoidable.** An unready owner can publish nothing, so a peer sees the same whether its instances run or have crashed, and whether the start
 will end or not. Any bound masks a slower healthy start, and none routes crashed instances without end. A mask of only the leased and checked rows would
-keep the route of an instance whose stop gets 503. `running_instances_stay_routed_however_long_a_start_takes` is expected to fail.
+keep the route of an instance whose stop gets 503. `running_instances_stay_routed_however_often_a_start_is_interrupted` is expected to fail.
+
+Since 0.4.0 a start that lacks a quorum accepts writes after about 10 s, so the symptom above no longer reaches the bound.
 
 **What remains.** Each peer measures the time by itself, so [its own restart](../recovery/k150-peer-restart-unmasks-owner.md) can prolong that.
 

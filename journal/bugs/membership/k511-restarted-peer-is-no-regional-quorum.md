@@ -8,8 +8,7 @@ region, and is not ready after 35 s. If the peer restarts before the reboot, it 
 **Cause.** A regional quorum counts only peers that have followed the owner's last process to its end. A peer that has restarted since cannot tell whether it
 has missed a write. The simulator's `has_regional_quorum` has the same condition, and the guarantees lacked it.
 
-**Status.** Open, and no fix was attempted. Counting every reachable peer would let an old disk undo a stop, as
-`regional_peer_that_has_missed_the_last_writes_is_no_quorum` shows. A peer could save in its table that it has seen the owner's end, which would cover only
-restarts after that end.
+**Fix.** One ready neighbor is a quorum for every disk, and a start without one accepts writes. The witnesses protected inherited rows, which are now [unverified rows](../../design/unverified-rows.md).
 
-**Test.** `region_that_is_cut_off_admits_its_own_server_after_a_peer_restart` in the simulator is expected to fail.
+**Tests.** `region_that_is_cut_off_admits_its_own_server_after_a_peer_restart`, `reboot_beside_a_ready_neighbor_turns_fresh_although_most_members_are_dead` and
+`start_without_a_quorum_accepts_writes_and_serves_stale_answers` in the simulator.

@@ -50,3 +50,5 @@ server of three. Seven of 127 simulator tests of starts and recovery failed with
 survivor (`Action::ForceNextStart`) and keep their assertions. Two tests of discovery now provide a quorum. The simulator's
 checkers demand no fresh table of a start without a table in a minority.
 The tests in `cold_starts.rs` failed with the fix disabled.
+
+**In 0.4.0.** "What remains" was too quick: inherited rows now wait for every member, and the witnesses are gone. See [unverified rows](../../design/unverified-rows.md), also for the snapshots that remain.

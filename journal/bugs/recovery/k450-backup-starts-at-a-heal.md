@@ -23,4 +23,4 @@ A reboot on the original disk is unchanged.
 `dead_member_delays_only_a_start_from_a_backup_and_by_five_seconds` bounds the cost. `disk_snapshot_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` is expected to fail.
 
 A model that tested the fix found that the 5 s count from the process's start. A backup that starts 8 s before the heal routed a stopped instance for 0.9 s. No fix was tried.
-`backup_started_before_heal_routes_stopped_instance.py` is an open case of K13.
+`backup_started_before_heal_routes_stopped_instance.py` was an open case of K13 until [unverified rows](../../design/unverified-rows.md).

@@ -21,4 +21,4 @@ who is alive. Such a start takes up to 10 s longer. Waiting for every asked memb
 that window; see [the quorum](k13-start-without-quorum.md). The owner recovers the rows when the holder reports them.
 
 **Tests.** `restored_drained_server_routes_to_itself.py` covers restarting neighbors.
-`old_disk_waits_for_the_only_holder_of_a_stop` is expected to fail, and shows what remains.
+`old_disk_waits_for_the_only_holder_of_a_stop` failed until [unverified rows](../../design/unverified-rows.md) closed that window.

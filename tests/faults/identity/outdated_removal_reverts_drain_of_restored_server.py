@@ -47,6 +47,8 @@ with fleet:
     wait_for_writes(owner)
     wait_until(lambda: all(peer.get_rows("app=web") for peer in peers), 20, "the owner returns")
     assert owner.get_json("/v1/status")["drained"] != IS_BACKUP_DRAINED
+    # The cut-off servers have not answered, so the inherited row is routed only after a write.
+    owner.commit_changes([make_upsert("web-1", "web")])
     set_drain(owner, IS_BACKUP_DRAINED)
     time.sleep(4)
     assert (peers[0].get_route_ids("web") or []) == expected_routes

@@ -7,7 +7,7 @@ Expected: the owner gives no fresh route to the stopped instance.
 --control starts the owner when its region returns.
 """
 
-# case: open K13
+# case: fixed K13
 
 import threading
 import time

@@ -3,7 +3,7 @@
 --control starts the holder before the owner.
 """
 
-# case: open K13
+# case: fixed K13
 
 import shutil
 import sys

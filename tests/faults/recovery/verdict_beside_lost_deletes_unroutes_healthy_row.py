@@ -1,7 +1,7 @@
 """A row that no client has written in either history becomes a conflict, because its check has begun to pass.
 
 Promise: docs/guarantees.md, "Conflicts". Lost deletes make conflicts only of rows that one history has written.
-Trigger: web-1 is unhealthy. The owner deletes 70 jobs and loses its disk, while the only holder of those deletes is cut off.
+Trigger: web-1 is unhealthy. The owner deletes 70 jobs and returns to a snapshot of its disk, while the only holder of those deletes is cut off.
 After the start, web-1 passes its check and is routed. The holder returns.
 Expected: web-1 stays routed.
 Got: the verdict counts as a write, so web-1 is a conflict on every server until a client writes it.
@@ -13,7 +13,7 @@ Got: the verdict counts as a write, so web-1 is a conflict on every server until
 import socket
 import time
 
-from disks import lose_disk_and_table
+from disks import create_backup, replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from inspection import get_answers, run_checked
 from lifecycle import restart_node
@@ -27,10 +27,15 @@ with Fleet(3, ["nrt"]) as fleet, socket.socket() as instance:
     jobs = [make_upsert(f"job-{index}", "job") for index in range(70)]
     owner.commit_changes([make_upsert("web-1", "web", check={"type": "tcp"}), *jobs])
     time.sleep(2)
+    snapshot = create_backup(owner)
     isolate_lagging_peer(fleet, lagging_peer)
     owner.commit_changes([{"op": "delete", "id": job["id"]} for job in jobs])
     run_checked(owner, "wait", "--allow-unreachable", "1")
-    lose_disk_and_table(owner)
+    owner.kill()
+    # A snapshot keeps the birth time of members.json. The rows of any other disk would wait for the holder.
+    members_path = (owner.data_directory / "members.json").rename(fleet.directory / "members.json")
+    replace_disk(owner, snapshot)
+    members_path.replace(owner.data_directory / "members.json")
     isolate_holder(fleet, holder)
     restart_node(owner)
     instance.listen(1024)

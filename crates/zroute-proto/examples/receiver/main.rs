@@ -89,8 +89,15 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         links: Default::default(),
     };
     let (owner, entry) = (NodeId::from_name(&record.node), MapEntry { record, removal: None, death: None });
-    let record =
-        WriterRecord { id: WRITER, start: 1, boot_id: 0, table_id: 1, parent: None, added: Default::default() };
+    let record = WriterRecord {
+        id: WRITER,
+        start: 1,
+        boot_id: 0,
+        table_id: 1,
+        min_verified_version: 0,
+        parent: None,
+        added: Default::default(),
+    };
     [Notice::Record { origin: owner, entry }.encode(), Notice::WriterCreated { owner, record }.encode()]
 }
 

@@ -64,12 +64,14 @@ pub(crate) struct Withdrawals {
     pub is_any_undone: bool,
 }
 
-/// Returns whether a row can be routed without another write of a client.
-fn is_running(row: &Row<'_>) -> bool {
-    row.state == State::Running && row.standing == Standing::Current
-}
-
 impl Replica {
+    /// Returns whether a row can be routed without another write of a client.
+    fn is_running(&self, row: &Row<'_>) -> bool {
+        let is_unverified = || self.history.is_unverified(Change::from(*row).get_write_dot(row.into()));
+        row.state == State::Running
+            && (row.standing == Standing::Current || (row.standing == Standing::Conflict && is_unverified()))
+    }
+
     /// Returns whether the unapplied change with `dot` is a drain, or ends the route of the stored row of `id`.
     pub(crate) fn is_withdrawn_by(&self, store: &Store, id: &str, dot: Dot, reason: Withdrawal) -> bool {
         let row = store.get_table(self.index).get_row(self.index, id);
@@ -200,7 +202,7 @@ impl Replica {
 
     /// Returns as many of the running rows that are withdrawn as one report holds, or `None` if there is none.
     pub(crate) fn find_withdrawn_rows(&self, store: &Store) -> Option<WithdrawnRows> {
-        let rows = store.get_table(self.index).iter_withdrawn_rows(self.index).filter(|(row, _)| is_running(row));
+        let rows = store.get_table(self.index).iter_withdrawn_rows(self.index).filter(|(row, _)| self.is_running(row));
         let mut dots = Vec::from_iter(rows.map(|(row, reason)| (Dot::from(&row), reason)));
         dots.sort_unstable_by_key(|(dot, _)| *dot);
         dots.truncate(MAX_VERSION_RANGES);
@@ -219,7 +221,7 @@ impl Replica {
         let reported_rows = store.iter_rows(self.index, |dot| report.get_reason(dot).is_some());
         let reported_rows = reported_rows.filter_map(|row| Some((row, report.get_reason(Dot::from(&row))?)));
         let mut replacements = Vec::new();
-        for (row, reason) in own_rows.chain(reported_rows).filter(|(row, _)| is_running(row)) {
+        for (row, reason) in own_rows.chain(reported_rows).filter(|(row, _)| self.is_running(row)) {
             let Some((dot, change @ Change { content: Some(content), .. }, _)) = self.find_shown_entry(store, row.id)
             else {
                 continue;

@@ -97,6 +97,8 @@ pub(crate) struct History {
     live_boot_id: u64,
     /// The owner is dead and removed, which hides all its rows. It is not replicated.
     is_unlisted: bool,
+    /// See [`Lineage::find_min_verified_version`]. It is that of the live boot.
+    min_verified_version: u64,
     /// A leaf lacks a part of its base, or a leaf other than the last writer has a gap.
     has_earlier_gap: bool,
     exceptions: Option<Box<Exceptions>>,
@@ -315,10 +317,40 @@ impl History {
 
     fn update_completeness(&mut self) {
         self.lineage.update_bases(&self.seen);
+        self.update_min_verified_version();
         let last_writer = self.lineage.get_last_writer();
         self.has_earlier_gap =
             self.lineage.iter_leaves().any(|leaf| leaf != last_writer && !self.is_writer_complete(leaf));
         self.drop_surplus_tombstones(KEPT_TOMBSTONE_COUNT);
+    }
+
+    fn update_min_verified_version(&mut self) {
+        let version = self.lineage.find_min_verified_version(self.live_boot_id);
+        self.changes.has_new_standings |= self.would_change_standings(version);
+        self.min_verified_version = version;
+    }
+
+    /// Returns whether a member that has not answered the owner may hold a change after the client's write `write_dot`.
+    #[inline]
+    pub(crate) fn is_unverified(&self, write_dot: Dot) -> bool {
+        write_dot.version < self.min_verified_version
+    }
+
+    pub(crate) fn get_min_verified_version(&self) -> u64 {
+        self.min_verified_version
+    }
+
+    /// Returns whether a last writer with `min_verified_version` could change the standing of a row.
+    pub(crate) fn would_change_standings(&self, min_verified_version: u64) -> bool {
+        min_verified_version != self.min_verified_version
+            && self.has_live_writer_below(min_verified_version.max(self.min_verified_version))
+    }
+
+    /// Returns whether a writer of the live boot starts below `version`.
+    pub(crate) fn has_live_writer_below(&self, version: u64) -> bool {
+        let legacy = self.get_legacy().map(|legacy| (legacy.epoch.boot_id, 0));
+        let mut writers = self.lineage.iter_records().map(|record| (record.boot_id, record.start)).chain(legacy);
+        writers.any(|(boot_id, start)| boot_id == self.live_boot_id && start < version)
     }
 
     /// Forgets the keys of the deletes that `kept_count` others follow, as far as no earlier change is missing.
@@ -374,10 +406,12 @@ impl History {
             Standing::Removed
         } else if self.lineage.is_forked() && self.may_be_deleted(id, dot, write_dot) {
             Standing::Conflict
-        } else if self.is_of_live_boot(dot) {
-            Standing::Current
-        } else {
+        } else if !self.is_of_live_boot(dot) {
             Standing::OtherBoot
+        } else if self.is_unverified(write_dot) {
+            Standing::Conflict
+        } else {
+            Standing::Current
         }
     }
 
@@ -432,6 +466,7 @@ impl History {
 
     pub(crate) fn set_live_boot_id(&mut self, boot_id: u64) {
         self.changes.has_new_standings |= std::mem::replace(&mut self.live_boot_id, boot_id) != boot_id;
+        self.update_min_verified_version();
     }
 
     pub(crate) fn is_unlisted(&self) -> bool {

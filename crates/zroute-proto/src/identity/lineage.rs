@@ -26,6 +26,8 @@ pub struct WriterRecord {
     /// Identifies the table in which the writer was created.
     #[serde(with = "postcard::fixint::le")]
     pub table_id: u64,
+    /// Writes of this boot below this version are **unverified**: a member that has not answered may hold their stops.
+    pub min_verified_version: u64,
     /// A writer whose base is a part of this one's.
     pub parent: Option<WriterId>,
     /// The rest of the base.
@@ -128,6 +130,16 @@ impl Lineage {
     #[inline]
     pub(crate) fn has_base(&self, id: WriterId) -> bool {
         self.find_writer(id).map_or(id == WriterId::LEGACY, |writer| writer.has_base)
+    }
+
+    /// Returns the [`WriterRecord::min_verified_version`] of the last writer of `boot_id`. A lower value counts only with
+    /// that writer's base, which has the stops that the verification has found.
+    pub(crate) fn find_min_verified_version(&self, boot_id: u64) -> u64 {
+        let writers = self.writers.iter().filter(|writer| writer.record.boot_id == boot_id);
+        let get_rank = |writer: &Writer| Some((writer.record.start, writer.record.id));
+        let min_rank = writers.clone().filter(|writer| writer.has_base).filter_map(get_rank).max();
+        let last_writers = writers.filter(|writer| get_rank(writer) >= min_rank);
+        last_writers.map(|writer| writer.record.min_verified_version).max().unwrap_or(0)
     }
 
     fn get_rank(&self, id: WriterId) -> Option<(u64, WriterId)> {
@@ -256,6 +268,7 @@ impl Lineage {
         let candidates = self.writers.iter().filter(|writer| writer.has_base);
         let parent = candidates.map(|writer| (writer.record.start, writer.record.id)).max().map(|(_, id)| id);
         let added = parent.map_or_else(|| seen.clone(), |parent| seen.difference(&self.compute_base(parent)));
-        WriterRecord { id, start: seen.get_version_end().max(1), boot_id, table_id, parent, added }
+        let start = seen.get_version_end().max(1);
+        WriterRecord { id, start, boot_id, table_id, min_verified_version: 0, parent, added }
     }
 }

@@ -76,7 +76,6 @@ fn require_confirmations(cx: &mut Context<'_>) {
             cx.replicas.require_confirmation(cx.env, index, cx.env.now);
         }
     }
-    cx.replicas.clear_witnessed();
 }
 
 impl Lifecycle {
@@ -139,6 +138,13 @@ impl Lifecycle {
         (lacks_entries || cx.replicas.iter().any(may_be_new)) && (self.is_restart(cx.replicas) || !is_cold_start)
     }
 
+    fn publish_stale_table(&mut self, publication: Option<LifecycleEvent>) -> Vec<LifecycleEvent> {
+        if publication.is_some() {
+            self.state = LifecycleState::CatchingUpPublished;
+        }
+        Vec::from_iter(publication)
+    }
+
     /// Takes the steps that are due, in a state for which [`LifecycleState::is_catching_up`] holds.
     pub(crate) fn advance_catch_up(&mut self, cx: &mut Context<'_>, own_rows: OwnRows) -> Vec<LifecycleEvent> {
         let (run_time, graph) = (cx.get_run_time(), cx.topology.get_graph());
@@ -146,7 +152,7 @@ impl Lifecycle {
         let readiness = (self.state.get_phase() != Phase::Ready).then_some(LifecycleEvent::Ready);
         // A start from an empty disk can learn of its earlier run once it is established.
         if self.needs_quorum(cx.replicas) && !self.has_quorum(cx) {
-            return Vec::new();
+            return self.publish_stale_table(publication.filter(|_| run_time >= self.joined_at + FLEET_TIMEOUT));
         }
         if !own_rows.is_unsaved {
             self.checkpoint_awaited_at = None;
@@ -194,11 +200,7 @@ impl Lifecycle {
         if own_rows.is_awaited || (!is_complete && should_wait) {
             self.catch_up = Some(catch_up);
             let is_overdue = run_time >= self.joined_at + FLEET_TIMEOUT && (!own_rows.is_awaited || self.is_reboot(cx));
-            let publication = publication.filter(|_| is_overdue);
-            if publication.is_some() {
-                self.state = LifecycleState::CatchingUpPublished;
-            }
-            return Vec::from_iter(publication);
+            return self.publish_stale_table(publication.filter(|_| is_overdue));
         }
         self.state = LifecycleState::Fresh;
         self.unknown_neighbors.clear();

@@ -32,7 +32,7 @@ use crate::topology::Topology;
 use crate::wire::{LinkRecord, MapEntry, Phase};
 
 const CHECK_INTERVAL: Duration = millis(50);
-/// A node that has its table or has only rebooted goes on after this long without a fleet, or with only a part of it.
+/// A node that has its table or its original disk goes on after this long without a fleet, or with only a part of it.
 const FLEET_TIMEOUT: Duration = millis(10_000);
 /// A bootstrap node with an empty disk gives its seeds this long to show that the cluster exists.
 const BOOTSTRAP_WAIT: Duration = millis(3000);
@@ -300,16 +300,17 @@ impl Lifecycle {
         match self.name_check.get_status(self.best_neighbor_phase) {
             NameStatus::Taken(address) => return Some(self.fence(cx, address)),
             NameStatus::Free => {}
-            NameStatus::Unknown if self.can_start_alone(cx) || (run_time >= FLEET_TIMEOUT && self.is_reboot(cx)) => {}
+            NameStatus::Unknown if self.can_start_alone(cx) => {}
+            // A copy of a disk may be a clone's, so it needs a peer's link map.
+            NameStatus::Unknown if run_time >= FLEET_TIMEOUT && self.origin == Origin::OriginalDisk => {}
             NameStatus::Unknown | NameStatus::Contested => return None,
         }
         (self.state, self.joined_at) = (LifecycleState::Recovering, run_time);
         Some(LifecycleEvent::Joined)
     }
 
-    /// Takes the step from [`LifecycleState::Recovering`] or [`LifecycleState::AwaitingQuorum`] to the catch-up if it is
-    /// due. No peer may be known to be ahead of the disk.
-    pub(crate) fn finish_recovery(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
+    /// Returns whether this node has a peer, and a link map that is as complete as waiting can make it.
+    fn has_fleet(&self, cx: &Context<'_>) -> bool {
         let reachable_count = cx.topology.get_graph().count_reachable();
         let has_whole_map = match self.best_neighbor_phase {
             Some(Phase::Ready) => true,
@@ -319,7 +320,13 @@ impl Lifecycle {
             None => false,
         };
         let has_waited_for_fleet = self.quorum.has_stored_peers() && cx.get_run_time() >= FLEET_TIMEOUT;
-        let has_fleet = (has_whole_map || has_waited_for_fleet) && reachable_count > 1;
+        (has_whole_map || has_waited_for_fleet) && reachable_count > 1
+    }
+
+    /// Takes the step from [`LifecycleState::Recovering`] or [`LifecycleState::AwaitingQuorum`] to the catch-up if it is
+    /// due. No peer may be known to be ahead of the disk.
+    pub(crate) fn finish_recovery(&mut self, cx: &mut Context<'_>) -> Option<LifecycleEvent> {
+        let has_fleet = self.has_fleet(cx);
         let has_quorum = self.can_start_alone(cx) || (has_fleet && self.has_quorum(cx));
         if !has_quorum && (!has_fleet || self.needs_quorum(cx.replicas)) {
             return None;

@@ -1,7 +1,7 @@
 //! The members that a start without a table must reach before it gives a fresh answer.
 //!
-//! A disk does not show whether it is a backup. Only peers do, so no timeout replaces their answers. After a reboot no
-//! row on the disk is routable, so such a start accepts writes and serves stale answers while it waits.
+//! A part of the fleet that has restarted alone does not know who is alive, so no timeout replaces a quorum. The start
+//! accepts writes and serves stale answers while it waits.
 
 use std::time::Duration;
 
@@ -13,15 +13,13 @@ use crate::timers::millis;
 use crate::topology::Topology;
 use crate::wire::{Phase, StoredFleet};
 
-/// Time after its name check in which a rebooted node finds the paths to the members that run, and asks their hubs.
+/// Time after its name check in which a node finds the paths to the members that run, and asks their hubs.
 const MAJORITY_WAIT: Duration = millis(3000);
 
 #[derive(Debug, Default)]
 pub(super) struct Quorum {
     /// The start has had a quorum, or needs none because it may start alone.
     is_passed: bool,
-    /// Members of this node's region that have followed its previous process to its end.
-    regional_witness_count: usize,
     /// Members that were not purged at the last run, or 0 for an empty disk.
     stored_member_count: usize,
     /// The highest such count of the starting peers that have answered, apart from those with an earlier disk.
@@ -64,7 +62,10 @@ impl Lifecycle {
     /// Takes the step from [`LifecycleState::Recovering`] to [`LifecycleState::AwaitingQuorum`] if it is due. No live member
     /// may be known to be ahead of the disk.
     pub(crate) fn postpone_quorum(&mut self, cx: &mut Context<'_>) -> Vec<LifecycleEvent> {
-        if cx.get_run_time() < FLEET_TIMEOUT.max(self.joined_at + MAJORITY_WAIT) || !self.is_reboot(cx) {
+        // With a quorum, only the holders' answers are missing. Going on without those would unroute the inherited rows.
+        if cx.get_run_time() < FLEET_TIMEOUT.max(self.joined_at + MAJORITY_WAIT)
+            || !(self.is_reboot(cx) || (self.needs_quorum(cx.replicas) && !(self.has_fleet(cx) && self.has_quorum(cx))))
+        {
             return Vec::new();
         }
         self.state = LifecycleState::AwaitingQuorum;
@@ -73,11 +74,28 @@ impl Lifecycle {
         vec![LifecycleEvent::Established, LifecycleEvent::Published]
     }
 
-    /// Records what the holders have answered: whether any has had versions of an earlier process, and how many of
-    /// this node's region have followed that process to its end.
-    pub(crate) fn observe_holders(&mut self, is_disk_behind: bool, regional_witness_count: usize) {
+    /// Returns whether the start may take it that it has all changes of the previous process.
+    pub(crate) fn has_last_run(&self, replicas: &ReplicaStore, is_disk_behind: bool) -> bool {
+        match self.origin {
+            Origin::Table => true,
+            Origin::OriginalDisk => !is_disk_behind && !self.needs_quorum(replicas),
+            Origin::RestoredDisk | Origin::EmptyDisk => false,
+        }
+    }
+
+    /// Returns whether the link map has all members, the dead ones included.
+    pub(crate) fn knows_all_members(&self, cx: &Context<'_>) -> bool {
+        if self.state.get_phase() == Phase::Ready {
+            return self.state.is_fresh();
+        }
+        let listed_count = cx.replicas.iter().filter(|member| member.is_listed()).count();
+        (!self.needs_quorum(cx.replicas) || self.has_quorum(cx))
+            && listed_count >= self.count_expected_members(cx.replicas)
+    }
+
+    /// Records whether any holder has had versions of an earlier process.
+    pub(crate) fn observe_holders(&mut self, is_disk_behind: bool) {
         self.has_predecessor |= is_disk_behind;
-        self.quorum.regional_witness_count = regional_witness_count;
     }
 
     /// Returns what this node's disk says of the fleet and of `peer`, or `None` once the node is ready.
@@ -92,6 +110,8 @@ impl Lifecycle {
     /// Records the [`Self::get_stored_fleet`] that `peer` has `reported`.
     pub(crate) fn observe_stored_fleet(&mut self, cx: &Context<'_>, peer: NodeId, reported: StoredFleet) {
         let Some(own) = self.get_stored_fleet(cx.topology, cx.env.id, peer) else { return };
+        // Where all peers in reach have rebooted, only their disks show that an empty one has had an earlier run.
+        self.has_predecessor |= self.state == LifecycleState::Recovering && reported.peer_sequence > 0;
         // A disk is earlier than another if it lacks a link record that the other's node had issued.
         let is_earlier = match reported.peer_sequence {
             // It predates this node's join, unless `peer` has run on after this node's last save and has forgotten it.
@@ -126,7 +146,7 @@ impl Lifecycle {
     }
 
     /// Returns whether this node reaches over half of the members, itself included.
-    pub(crate) fn has_fleet_majority(&self, cx: &Context<'_>) -> bool {
+    fn has_fleet_majority(&self, cx: &Context<'_>) -> bool {
         let is_connected =
             |member: &&OwnerState| member.is_alive() && cx.topology.get_graph().has_working_path(member.index);
         let is_index_connected = |index| is_connected(&&cx.replicas[index]);
@@ -135,16 +155,11 @@ impl Lifecycle {
             && (self.has_established_map() || cx.topology.has_stored_majority(is_index_connected))
     }
 
-    /// Returns whether the members that this node reaches are enough to vouch for its disk.
+    /// Returns whether the members that this node reaches know who is alive.
     pub(super) fn has_quorum(&self, cx: &Context<'_>) -> bool {
-        // An owner's region gets each of its changes first, so a region that is cut off can admit its own servers.
-        let region = cx.replicas[cx.env.own_index].region;
-        let peer_count = cx.replicas.iter().filter(|member| member.is_listed() && member.region == region).count() - 1;
         // A ready neighbor knows which members are alive, however many have left.
         let has_ready_neighbor =
             self.best_neighbor_phase == Some(Phase::Ready) && cx.get_run_time() >= self.joined_at + MAJORITY_WAIT;
-        self.has_fleet_majority(cx)
-            || (self.has_established_map() && 2 * self.quorum.regional_witness_count > peer_count)
-            || (has_ready_neighbor && self.is_reboot(cx))
+        has_ready_neighbor || self.has_fleet_majority(cx)
     }
 }

@@ -11,7 +11,7 @@ use crate::rate_limiter::Rate;
 use crate::timers::Timer;
 use crate::topology::{RelayAdded, Topology};
 use crate::wire::{Notice, Payload};
-use crate::writer::{LocalWriter, WriterEvent};
+use crate::writer::WriterEvent;
 
 /// Reported rejections of one source and reason. Further ones are only counted.
 const REJECTION_RATE: Rate = Rate { per_second: 100, burst: 1000 };
@@ -54,6 +54,8 @@ impl Node {
             WriterEvent::Announced(notice) => {
                 if matches!(notice, Notice::WriterCreated { .. }) {
                     self.stops.record_inherited_stops(&self.env, &self.replicas);
+                    // The writer may follow a merge of unverified rows.
+                    self.env.timers.schedule(Timer::Startup, self.env.now);
                 }
                 self.flood_notice(&notice, id, None)
             }
@@ -87,7 +89,7 @@ impl Node {
                     self.replicas.unroute_legacy_rows(&mut self.env);
                 }
                 self.with_topology(Topology::mark_established);
-                self.with_writer(LocalWriter::establish);
+                self.establish_writer();
                 self.env.timers.schedule(Timer::Contacts, self.env.now);
             }
             LifecycleEvent::CaughtUp => {

@@ -361,13 +361,10 @@ impl Node {
                 let stored_fleet = self.lifecycle.get_stored_fleet(&self.topology, self.env.id, source);
                 self.with_sync(|sync, cx| sync.handle_holder_query(cx, source, incarnation, stored_fleet))
             }
-            Payload::HolderAnswer { incarnation, held, missing, is_provisional, is_witness, stored_fleet, removal } => {
+            Payload::HolderAnswer { incarnation, held, missing, is_provisional, stored_fleet, removal } => {
                 removal.into_iter().for_each(|removal| self.handle_own_removal(&removal));
                 if let Some(stored_fleet) = stored_fleet {
                     self.with_lifecycle(|lifecycle, cx| lifecycle.observe_stored_fleet(cx, source, stored_fleet));
-                }
-                if is_witness && incarnation == self.env.incarnation {
-                    self.with_sync(|sync, cx| sync.record_witness(cx, source));
                 }
                 self.handle_holder_answer(source, incarnation, &held, &missing, is_provisional)
             }

@@ -84,9 +84,6 @@ impl Node {
             self.dispatch_events();
         }
         schedule_liveness(&mut self.env, deadline);
-        if self.detector.is_isolated() {
-            self.replicas.clear_witnessed();
-        }
         self.remove_unused_regions();
         // Heartbeats over a standby link keep a member alive, but queries and fetches need a path in the link map.
         let graph = self.topology.get_graph();

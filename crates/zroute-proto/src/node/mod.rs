@@ -7,6 +7,7 @@ mod commands;
 mod departure;
 mod events;
 mod heartbeats;
+mod inherited_rows;
 mod inputs;
 mod membership;
 mod removals;

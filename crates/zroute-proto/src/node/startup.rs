@@ -137,7 +137,7 @@ impl Node {
             self.dispatch_lifecycle_event(event);
         }
         self.with_lifecycle(Lifecycle::update_query_times);
-        self.lifecycle.observe_holders(self.writer.is_disk_behind(), self.sync.count_regional_witnesses());
+        self.lifecycle.observe_holders(self.writer.is_disk_behind());
         // Without evidence of an earlier process, this step does not wait for the holders. The fresh table still does.
         let has_history = self.lifecycle.is_restart(&self.replicas);
         if matches!(self.get_state(), LifecycleState::Recovering | LifecycleState::AwaitingQuorum)
@@ -146,10 +146,14 @@ impl Node {
         {
             self.dispatch_lifecycle_event(event);
         }
+        if self.get_state() == LifecycleState::Recovering && !has_history {
+            self.check_disk();
+        }
         if self.get_state() == LifecycleState::Recovering && !self.is_receiving_own_rows() {
             let events = self.with_lifecycle(Lifecycle::postpone_quorum);
             events.into_iter().for_each(|event| self.dispatch_lifecycle_event(event));
         }
+        self.verify_inherited_rows();
         if self.get_state().is_catching_up() {
             let mut own_rows = self.check_own_rows();
             own_rows.is_awaited |= awaits_seed;
@@ -205,9 +209,6 @@ impl Node {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),
             has_restored_disk: self.lifecycle.has_restored_disk(),
-            needs_witnesses: self.with_lifecycle(|lifecycle, cx| {
-                lifecycle.needs_quorum(cx.replicas) && !lifecycle.has_fleet_majority(cx)
-            }),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),
             recovered_at: self.writer.get_recovery_time(),

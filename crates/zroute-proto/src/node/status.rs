@@ -29,6 +29,8 @@ pub struct Status {
     pub expected_member_count: usize,
     /// A live member from which the start has yet to recover rows of this node.
     pub awaited_holder: Option<String>,
+    /// A member that has yet to answer, while the rows of an earlier process of this boot are conflicts for that reason.
+    pub silent_holder: Option<String>,
     /// The node is new and may not found a cluster, and has reached no member of one.
     pub awaits_fleet: bool,
     /// Members that were alive by the stored contacts of an earlier release, and have not appeared since the start.
@@ -208,6 +210,7 @@ impl Node {
             awaits_quorum: self.lifecycle.needs_quorum(&self.replicas),
             expected_member_count: self.lifecycle.count_expected_members(&self.replicas),
             awaited_holder: self.find_ahead_holder().map(|member| member.node.to_owned()),
+            silent_holder: self.find_silent_holder().map(|member| member.node.to_owned()),
             awaits_fleet: self.get_state().get_phase() == Phase::Joining
                 && !self.env.config.bootstrap
                 && !self.lifecycle.is_restart(&self.replicas),

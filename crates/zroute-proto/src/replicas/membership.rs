@@ -188,17 +188,9 @@ impl ReplicaStore {
         {
             member.confirmed_end = target.get_version_end();
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
-            (member.is_witnessed, member.is_unmute_pending) = (true, false);
-            member.has_died = false;
+            (member.is_unmute_pending, member.has_died) = (false, false);
             self.update_visibility(env, index);
         }
-    }
-
-    /// Records that this node may have missed the last changes of any owner that has not answered since.
-    pub(crate) fn clear_witnessed(&mut self) {
-        self.members
-            .iter_mut()
-            .for_each(|member| member.is_witnessed &= member.confirmation == Confirmation::Confirmed);
     }
 
     /// Handles the return of an owner, which an answer after `valid_from` confirms.

@@ -85,8 +85,6 @@ pub(crate) struct OwnerState {
     /// The owner has been dead since its last confirmation. Without that evidence, a record of another boot may be an
     /// outdated one.
     pub(super) has_died: bool,
-    /// The owner has confirmed the replica, and this node has not restarted, paused for long or been isolated since.
-    pub is_witnessed: bool,
     /// The node's start waits for this owner.
     pub is_awaited: bool,
     /// The owner's heartbeats prove a stop that is overdue here.
@@ -126,7 +124,6 @@ impl OwnerState {
             pending_boot: None,
             readiness: Readiness::Ready,
             has_died: false,
-            is_witnessed: false,
             is_awaited: false,
             lacks_stop: false,
             confirmed_end: 0,

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use super::{Context, Synchronizer};
 use crate::data::label::NodeId;
+use crate::environment::Environment;
 use crate::identity::dots::DotSet;
 use crate::limits::HUB_COUNT;
-use crate::replicas::OwnerState;
+use crate::replicas::{OwnerState, ReplicaStore};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Payload, Phase, StoredFleet};
 
@@ -43,8 +44,12 @@ pub(super) struct Holders {
     provisional_members: BTreeSet<NodeId>,
     /// Members whose last answer had versions which this node lacks.
     ahead_members: BTreeSet<NodeId>,
-    /// Members of this node's region that have followed its previous process to its end.
-    regional_witnesses: BTreeSet<NodeId>,
+}
+
+impl Holders {
+    fn has_answered(&self, id: NodeId) -> bool {
+        self.query_times.get(&id) == Some(&NEVER)
+    }
 }
 
 /// What the check reads of the node's start.
@@ -56,8 +61,6 @@ pub(crate) struct HolderCheck {
     pub has_lost_table: bool,
     /// The data directory is a copy, or has a log without contacts.
     pub has_restored_disk: bool,
-    /// Only its region can give the start a quorum, so all established members of it are asked.
-    pub needs_witnesses: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
@@ -93,10 +96,7 @@ impl Synchronizer {
         };
         // The link map shows a path to a new neighbor only after this node's next record.
         let is_neighbor_responsive = |id: &NodeId| is_responsive(id) || cx.links.find_working_link(*id).is_some();
-        let own_region = usize::from(cx.replicas[cx.env.own_index].region.0);
-        let regional_ids = cx.topology.get_graph().ranked_members.get(own_region).filter(|_| check.needs_witnesses);
-        hubs.chain(regional_ids.into_iter().flatten().copied().filter(is_established))
-            .filter(is_responsive)
+        hubs.filter(is_responsive)
             .chain(cx.links.get_adjacencies().keys().copied().filter(is_neighbor_responsive))
             .collect()
     }
@@ -104,31 +104,22 @@ impl Synchronizer {
     /// Sends the queries that are due. Returns whether no answer is awaited.
     pub(crate) fn check_holders(&mut self, cx: &mut Context<'_>, check: HolderCheck) -> bool {
         let run_time = check.run_time;
-        let (now, mut destinations, mut is_waiting) = (cx.env.now, Vec::new(), false);
-        let (mut has_live_holder, mut silent_count) = (false, 0);
+        let (mut is_waiting, mut has_live_holder, mut silent_count) = (false, false, 0);
         let mut possible_holders = self.list_possible_holders(cx, check);
         possible_holders.remove(&cx.env.id);
         if possible_holders.is_empty() {
             self.holders.asked_at = None;
         }
         let asked_count = possible_holders.len();
+        self.send_holder_queries(cx, possible_holders.iter().copied());
         for id in possible_holders {
-            let query_time = self.holders.query_times.entry(id).or_insert(now);
             let is_provisional = self.holders.provisional_members.contains(&id);
-            if *query_time != NEVER {
+            if !self.holders.has_answered(id) {
                 is_waiting |= !is_provisional || cx.state.get_map_phase() != Phase::Joining;
                 silent_count += usize::from(!is_provisional);
                 has_live_holder |=
                     self.holders.ahead_members.contains(&id) && cx.get_owner(id).is_some_and(OwnerState::is_alive);
             }
-            if *query_time <= now {
-                *query_time = now + RETRY_INTERVAL;
-                destinations.push(id);
-            }
-        }
-        if !destinations.is_empty() {
-            cx.env.counters.holder_queries += destinations.len() as u64;
-            self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
         }
         let asked_at = is_waiting.then(|| *self.holders.asked_at.get_or_insert(run_time));
         if check.has_lost_table && (has_live_holder || 2 * silent_count > asked_count) {
@@ -146,6 +137,36 @@ impl Synchronizer {
         asked_at.is_none_or(|asked_at| run_time >= asked_at.max(check.recovered_at) + ANSWER_TIMEOUT)
     }
 
+    /// Asks those of `members` whose query is due.
+    fn send_holder_queries(&mut self, cx: &mut Context<'_>, members: impl Iterator<Item = NodeId>) {
+        let (now, mut destinations) = (cx.env.now, Vec::new());
+        for id in members {
+            let query_time = self.holders.query_times.entry(id).or_insert(now);
+            if *query_time <= now {
+                *query_time = now + RETRY_INTERVAL;
+                destinations.push(id);
+            }
+        }
+        if !destinations.is_empty() {
+            cx.env.counters.holder_queries += destinations.len() as u64;
+            self.send_routed(cx, &destinations, Payload::HolderQuery(cx.env.incarnation));
+        }
+    }
+
+    /// Asks each live member until it has answered, also after the end of the check.
+    pub(crate) fn ask_all_holders(&mut self, cx: &mut Context<'_>) {
+        let peers = cx.replicas.iter().filter(|member| member.is_alive() && member.id != cx.env.id);
+        let ids = Vec::from_iter(peers.map(|member| member.id));
+        self.send_holder_queries(cx, ids.into_iter());
+        cx.env.timers.schedule(Timer::Startup, cx.env.now + RETRY_INTERVAL);
+    }
+
+    /// Returns a member, live or dead, that has not answered that it holds nothing which this node lacks.
+    pub(crate) fn find_silent_holder(&self, replicas: &ReplicaStore, env: &Environment) -> Option<NodeId> {
+        let ids = replicas.iter().filter(|member| member.is_listed()).map(|member| member.id);
+        ids.filter(|id| *id != env.id).find(|id| !self.holders.has_answered(*id))
+    }
+
     pub(crate) fn handle_holder_query(
         &mut self,
         cx: &mut Context<'_>,
@@ -158,13 +179,11 @@ impl Synchronizer {
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
         // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's answer.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;
-        let is_witness = member.is_some_and(|member| member.is_witnessed);
         let answer = Payload::HolderAnswer {
             incarnation,
             held,
             missing: Box::new(missing),
             is_provisional,
-            is_witness,
             stored_fleet,
             removal: cx.topology.get_member(owner).and_then(|member| member.removal.clone()).map(Box::new),
         };
@@ -178,21 +197,6 @@ impl Synchronizer {
             fetch.get_targets().into_iter().for_each(|target| missing.insert_all(target));
         }
         member.replica.history.remove_skipped_dots(missing)
-    }
-
-    /// Records that `source` has followed this node's previous process to its end.
-    pub(crate) fn record_witness(&mut self, cx: &Context<'_>, source: NodeId) {
-        let own_region = cx.replicas[cx.env.own_index].region;
-        // Once this process is established, `source` may only have followed that.
-        if cx.state.get_phase() == Phase::Joining
-            && cx.get_owner(source).is_some_and(|member| member.region == own_region)
-        {
-            self.holders.regional_witnesses.insert(source);
-        }
-    }
-
-    pub(crate) fn count_regional_witnesses(&self) -> usize {
-        self.holders.regional_witnesses.len()
     }
 
     /// Records that `source` holds versions which this node lacks.

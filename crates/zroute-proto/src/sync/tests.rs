@@ -79,7 +79,6 @@ fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_recovery
         may_lack_own_rows: true,
         has_lost_table: false,
         has_restored_disk: false,
-        needs_witnesses: false,
         is_disk_behind: false,
         is_recovering: false,
         recovered_at: Duration::ZERO,

@@ -72,6 +72,13 @@ impl LocalWriter {
         cx.replicas.get_table_writers().min_repeat_version.unwrap_or(u64::MAX)
     }
 
+    /// Returns the lowest first version of a new writer.
+    pub(super) fn get_min_writer_start(cx: &Context<'_>) -> u64 {
+        let version_end = cx.replicas[cx.env.own_index].replica.get_seen().get_version_end();
+        // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
+        version_end.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION))
+    }
+
     /// Ends the start: from now on this node shares its rows and plans writes.
     ///
     /// That does not wait for the disk, so that a node with a failed disk still serves.
@@ -81,6 +88,7 @@ impl LocalWriter {
         let (history, writers) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_table_writers());
         let continues = |dots: &DotRange| {
             writers.min_repeat_version.is_some()
+                && !history.would_change_standings(Self::get_min_verified_version(cx.replicas, cx.env))
                 && history.get_lineage().is_after_all_others(dots.writer)
                 && history.get_seen().select_writer(dots.writer) == (*dots).into()
         };
@@ -130,15 +138,17 @@ impl LocalWriter {
         let id = ids.into_iter().find(|id| !lineage.contains(*id)).expect("the sequence is endless");
         let (mut record, has_gap) =
             (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
-        // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
-        record.start = record.start.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION));
+        record.min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
+        let min_start = Self::get_min_writer_start(cx).max(cx.replicas.get_table_writers().min_verified_version);
+        record.start = record.start.max(min_start);
+        let changes_standings = history.would_change_standings(record.min_verified_version);
         (self.identity.writer, self.identity.start) = (id, record.start);
         self.identity.directory_start = self.identity.directory_start.min(record.start);
         (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
         cx.replicas.get_table_writers_mut().min_repeat_version.get_or_insert(record.start);
         (self.identity.pending_record, self.log.needs_checkpoint) = (Some(record), true);
         // Replicas wait for the missing dots until a later writer shows that the owner lacks them too.
-        if std::mem::take(&mut self.identity.announces_next_writer) || has_gap {
+        if std::mem::take(&mut self.identity.announces_next_writer) || has_gap || changes_standings {
             self.record_assigned_versions(cx);
             self.announce_writer(cx);
         }

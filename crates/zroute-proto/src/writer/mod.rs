@@ -5,6 +5,7 @@
 mod commit;
 mod first_checks;
 mod identity;
+mod inherited_rows;
 mod lease_clock;
 mod lease_times;
 mod monitor;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 
 use self::commit::LogState;
 use self::identity::Identity;
+pub(crate) use self::inherited_rows::DiskVerification;
 use self::lease_clock::RenewalState;
 pub use self::lease_times::HealthAges;
 pub use self::monitor::{CheckTask, CheckUpdate};
@@ -33,7 +35,7 @@ use self::pending::{PendingRow, PlannedTransaction};
 use self::plan::{Growth, Plan};
 use self::recovery::Recovery;
 pub(crate) use self::recovery::RecoveryScope;
-use self::repeats::QuorumLoss;
+use self::repeats::MemberLoss;
 use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
@@ -123,7 +125,9 @@ pub(crate) struct LocalWriter {
     unapplied: Vec<PlannedTransaction>,
     /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.
     planned_size: Growth,
-    quorum_loss: QuorumLoss,
+    member_loss: MemberLoss,
+    /// The `min_verified_version` of the previous process, if this one has raised it.
+    inherited_min_verified_version: Option<u64>,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
     log: LogState,

@@ -232,7 +232,7 @@ impl LocalWriter {
     }
 
     fn plan_setting(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, key: SettingKey, is_enabled: bool) {
-        self.update_quorum_loss(cx);
+        self.update_member_loss(cx);
         let history = &cx.replicas[cx.env.own_index].replica.history;
         let (writes, min_version) = (history.get_setting_writes(&key), self.get_min_stop_repeat_version(cx));
         let is_repeated = self.unapplied.is_empty()
@@ -350,7 +350,7 @@ impl LocalWriter {
 
     /// Does one slice of each step of planning `changes` that can run. Returns the plan once it is complete.
     fn advance_plan(&mut self, cx: &mut Context<'_>, changes: &ChangeSet, write: &Write) -> Option<Plan> {
-        self.update_quorum_loss(cx);
+        self.update_member_loss(cx);
         let base = self.get_plan_base(cx);
         let mut plan = self.plan.take().unwrap_or_else(|| Plan {
             base,

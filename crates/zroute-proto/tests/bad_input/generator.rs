@@ -118,6 +118,7 @@ impl<'a> Generator<'a> {
             start,
             boot_id: self.draw_below(2).into(),
             table_id: self.draw_below(2).into(),
+            min_verified_version: self.draw_number(),
             parent,
             added,
         }
@@ -416,7 +417,6 @@ impl<'a> Generator<'a> {
                 held: self.draw_coverage(),
                 missing: Box::new(self.draw_coverage()),
                 is_provisional: self.draw_number().is_multiple_of(2),
-                is_witness: self.draw(),
                 stored_fleet: Some(self.draw_number()).map(|number| zroute_proto::wire::StoredFleet {
                     member_count: number as usize,
                     own_sequence: number ^ 1,

@@ -19,6 +19,7 @@ pub(crate) fn create_record() -> WriterRecord {
         start: FIRST_VERSION - 1,
         boot_id: 0,
         table_id: 1,
+        min_verified_version: 0,
         parent: None,
         added: DotSet::default(),
     }

@@ -63,12 +63,20 @@ fn describe_blocked_start(status: &zroute_proto::Status) -> Option<String> {
     }
     status.awaits_quorum.then(|| {
         format!(
-            "this node has started without its route table, and waits to recover its rows from most servers of the \
-             fleet or of its region; it reaches {} of {} servers, itself included; a server that is the whole fleet \
+            "this node has started without its route table, and waits to recover its rows from a ready server or \
+             most servers of the fleet; it reaches {} of {} servers, itself included; a server that is the whole fleet \
              needs `bootstrap`",
             status.alive_count, status.expected_member_count
         )
     })
+}
+
+fn describe_unverified_rows(status: &zroute_proto::Status) -> Option<String> {
+    let holder = status.silent_holder.as_ref()?;
+    Some(format!(
+        "this node's rows from before its start are conflicts, since {holder} may hold changes that its disk has lost; \
+         write them again, or repair or remove that server"
+    ))
 }
 
 /// An isolated node has another warning, since its empty answers are stale.
@@ -128,6 +136,7 @@ impl Driver {
         let own_member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()));
         let mut warnings = self.list_network_warnings(&status);
         warnings.extend(describe_blocked_start(&status));
+        warnings.extend(describe_unverified_rows(&status).filter(|_| self.count_own_conflicts() > 0));
         let log_wait = self.get_pending_log_duration();
         if log_wait >= DISK_STALL_THRESHOLD {
             warnings.push(format!("the disk has not completed a write to the log for {} s", log_wait.as_secs()));

@@ -1,5 +1,5 @@
-//! A row is in conflict only if a concurrent write may disagree with it, and any write of the row ends that. The checker
-//! of stops covers the converse.
+//! A row is in conflict only if a concurrent write may disagree with it or its owner may not have verified it, and any
+//! write of the row ends that. The checker of stops covers the converse.
 //!
 //! After the restore of a memory snapshot, the other checkers assume no order of that name's writes until the fleet has
 //! converged. Each row must then reflect its last write, if the surviving host has acknowledged that. A start without the table
@@ -12,6 +12,25 @@ use crate::view::OwnerView;
 use crate::{HostIndex, Time};
 
 pub(super) struct ConflictChecker;
+
+/// Whether `observer` may show the rows of `owner` from before its last start without a table as unverified. Such a start
+/// must have had a reason to distrust its disk, and some member must have been out of reach recently.
+fn may_be_unverified(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> bool {
+    let (history, health) = (&evidence.owners[owner], &evidence.health);
+    let may_distrust_disk = history.has_lost_disk
+        || history.has_clone
+        || history.has_restored_contacts
+        || health.hosts[owner].disk_fault_end > Time::ZERO
+        || health.hosts[owner].minority_start_end > Time::ZERO;
+    let is_converged = evidence.convergence_time > health.last_change_time.max(history.table_loss_time);
+    let has_answered = |member: HostIndex| {
+        let host = evidence.find_connected_host(observer, member);
+        host.is_some_and(|host| evidence.has_run_since(host, evidence.now - STABILITY_WINDOW))
+            || (is_converged && evidence.is_fresh(observer) && evidence.get_view(observer, member).is_alive)
+    };
+    let mut members = (0..evidence.views.len()).filter(|&member| evidence.get_view(observer, member).is_known);
+    may_distrust_disk && !members.all(has_answered)
+}
 
 fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> CheckResult {
     let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
@@ -34,6 +53,11 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
             |delete| history.is_forked() || !history.iter_writes(key, delete).all(WriteRecord::is_acknowledged);
         let may_be_verdict = history.keys[key].revisions[row.revision].is_monitored
             && history.iter_deletes(key, row.revision).any(is_unknown);
+        let is_inherited = |&write: &usize| history.writes[write].origin.time <= history.table_loss_time;
+        let is_rewritten = writes.iter().any(|write| !is_inherited(write) && has_arrived(*write));
+        if writes.iter().any(is_inherited) && !is_rewritten && may_be_unverified(evidence, observer, owner) {
+            continue;
+        }
         if !writes.iter().any(may_conflict) && !may_be_verdict && !row.has_lost_stop && !history.has_open_collision() {
             return Err(format!("n{observer} has {row:?} of n{owner}/k{key} in conflict without a concurrent write"));
         }

@@ -118,7 +118,9 @@ impl Checker for DurabilityChecker {
             while shown.pop_if(is_unsaved).is_some() {}
             let last_shown = shown.last().map(|(revision, _)| *revision);
             let last_saved = history.keys[key].find_last_revision(&knowledge.disk.saved_writes);
-            for expected in last_saved.into_iter().chain(last_shown) {
+            // A removal that arrives late hides the rows which a new data directory has recovered.
+            let last_kept = last_shown.filter(|&revision| !history.may_be_hidden(key, revision));
+            for expected in last_saved.into_iter().chain(last_kept) {
                 check_key(evidence, observer, key, expected)?;
             }
             let revision = view.get_revision(key).filter(|&revision| Some(revision) > last_shown);

@@ -137,6 +137,8 @@ pub(crate) struct OwnerHistory {
     pub(crate) collision_periods: Vec<Range<Time>>,
     /// When a host of this name last started without its table.
     pub(crate) table_loss_time: Time,
+    /// Whether such a start has had no contacts file, or a copy of one.
+    pub(crate) has_restored_contacts: bool,
     /// For each process that ended during a disk fault, the period up to its end in which no log write could succeed.
     pub(crate) unwritable_periods: Vec<Range<Time>>,
     /// When an operator last removed the name.

@@ -256,6 +256,9 @@ impl Simulation {
         self.evidence.health.hosts[host].known_hosts = (addresses.chain(&simulated_host.config.seeds))
             .filter_map(|address| self.fleet.network.topology.find_host(*address))
             .collect();
+        let has_restored_contacts = simulated_host.start_count > 0
+            && (simulated_host.forces_next_start
+                || simulated_host.disk.files.contacts.as_ref().is_none_or(|contacts| contacts.is_copy));
         let result = self.fleet.start_process(host);
         result
             .map_err(|error| self.create_violation(Promise::NoCrash, format!("n{host} does not start: {error:#}")))?;
@@ -280,6 +283,7 @@ impl Simulation {
         }
         if !has_resumed_table {
             self.evidence.owners[knowledge.owner].table_loss_time = now;
+            self.evidence.owners[knowledge.owner].has_restored_contacts |= has_restored_contacts;
         }
         self.spread_writes();
         self.scan_table(host, true)

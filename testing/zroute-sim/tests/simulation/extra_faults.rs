@@ -129,10 +129,11 @@ fn flood_record_of_unfinished_start() -> bool {
     let simulation = &mut Simulation::new(&options);
     simulation.form_fleet(&simulation.list_hosts()).unwrap();
     let start = Action::Start(OWNER, DiskState::Current);
-    // The start has no quorum, so no epoch is as high as its link record.
+    // The start is interrupted while it waits for a majority, so no writer is as late as its link record.
     simulation.isolate_hosts(0, &[OWNER, WITNESS]).unwrap();
+    simulation.run_for(seconds(20.0)).unwrap();
     let loss = [Action::StepClock(OWNER, 86_400), Action::Kill(OWNER), Action::DeleteTable(OWNER), start.clone()];
-    apply_and_run(simulation, loss, 20.0);
+    apply_and_run(simulation, loss, 2.5);
     assert!(!simulation.is_fresh(OWNER));
     let correction =
         [Action::Pause(WITNESS), Action::Reboot(OWNER), Action::StepClock(OWNER, -86_400), Action::RemoveLinkFault(0)];

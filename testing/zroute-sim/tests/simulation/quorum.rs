@@ -37,8 +37,21 @@ fn assert_reboot_stays_stale(simulation: &mut Simulation, host: HostIndex) -> Te
     Ok(())
 }
 
+/// Checks for a minute that [`OWNER`] routes none of the rows that its start has inherited, and that it routes a write
+/// from 14 s on.
+fn assert_only_new_rows_are_routed(simulation: &mut Simulation) -> TestResult {
+    for step in 0..6000 {
+        if step == 1400 {
+            simulation.start_instance(OWNER, 1)?;
+        }
+        simulation.run_for(seconds(0.01))?;
+        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), Vec::from_iter((step >= 1400).then_some(1)));
+    }
+    Ok(())
+}
+
 #[test]
-fn old_disk_in_a_minority_waits_for_the_heal() -> TestResult {
+fn old_disk_in_a_minority_routes_no_inherited_row_until_the_heal() -> TestResult {
     for minority in [&[OWNER][..], &[OWNER, 2]] {
         run_scenario(&[("nrt", 4)], |simulation| {
             simulation.apply_action(Action::BackUpDisk(OWNER))?;
@@ -48,7 +61,11 @@ fn old_disk_in_a_minority_waits_for_the_heal() -> TestResult {
             simulation.isolate_hosts(0, minority)?;
             simulation.restart_agent(OWNER, DiskState::Old)?;
             simulation.apply_action(Action::Start(2, DiskState::Current))?;
-            assert_start_waits(simulation, OWNER)?;
+            if minority == [OWNER] {
+                assert_start_waits(simulation, OWNER)?;
+            } else {
+                assert_only_new_rows_are_routed(simulation)?;
+            }
             simulation.heal_paths(0)?;
             assert!(simulation.is_routed_everywhere(OWNER, &[1]));
             Ok(())
@@ -87,6 +104,9 @@ fn region_that_is_cut_off_admits_its_own_server() -> TestResult {
             simulation.run_for(seconds(downtime_seconds))?;
             simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
             simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(OWNER))?;
+            assert_eq!(simulation.find_row(OWNER, OWNER, 0).unwrap().state, State::Stopped);
+            assert_eq!(simulation.get_routed_keys(OWNER, OWNER), []);
+            simulation.commit_write(OWNER, ClientWrite::Repeat(vec![1]))?;
             assert_eq!(simulation.get_routed_keys(OWNER, OWNER), [1]);
             simulation.run_until_converged()?;
         }
@@ -112,7 +132,7 @@ fn region_that_is_cut_off_admits_its_own_server_after_a_peer_restart() {
 }
 
 #[test]
-fn regional_peer_that_has_missed_the_last_writes_is_no_quorum() -> TestResult {
+fn regional_peer_that_has_missed_the_last_writes_verifies_no_row() -> TestResult {
     const PEER: HostIndex = 0;
     let cut = LinkFault::new(&[PEER], &[1, 2, 3, 4], LinkEffect::Cut);
     let outages = [
@@ -134,7 +154,7 @@ fn regional_peer_that_has_missed_the_last_writes_is_no_quorum() -> TestResult {
             simulation.isolate_hosts(0, &[PEER, OWNER])?;
             simulation.apply_action(end.clone())?;
             simulation.apply_action(Action::Start(OWNER, disk))?;
-            assert_start_waits(simulation, OWNER)?;
+            assert_only_new_rows_are_routed(simulation)?;
             simulation.heal_paths(0)?;
             assert!(simulation.is_routed_everywhere(OWNER, &[1]));
             Ok(())
@@ -143,32 +163,99 @@ fn regional_peer_that_has_missed_the_last_writes_is_no_quorum() -> TestResult {
     Ok(())
 }
 
-/// Known issue: a holder that is down cannot be told from a dead member that holds nothing.
+/// Starts [`OWNER`] with `disk` beside a peer that has missed its stop, while the only holder of that is down.
+fn start_without_the_only_holder(simulation: &mut Simulation, disk: DiskState) -> TestResult {
+    simulation.apply_action(Action::BackUpDisk(OWNER))?;
+    simulation.apply_to_hosts(&[0, 2], Action::KeepTable)?;
+    simulation.apply_action(Action::Kill(0))?;
+    simulation.stop_instance(OWNER, 0)?;
+    simulation.run_for(seconds(2.0))?;
+    simulation.apply_to_hosts(&[OWNER, 2], Action::Kill)?;
+    simulation.apply_action(Action::Start(0, DiskState::Current))?;
+    simulation.apply_action(Action::Start(OWNER, disk))
+}
+
 #[test]
-#[should_panic(expected = "routes the stopped key 0")]
-fn old_disk_waits_for_the_only_holder_of_a_stop() {
-    let scenario = |simulation: &mut Simulation| {
-        simulation.apply_action(Action::BackUpDisk(OWNER))?;
-        simulation.apply_action(Action::Kill(0))?;
-        simulation.stop_instance(OWNER, 0)?;
-        simulation.run_for(seconds(2.0))?;
-        simulation.apply_to_hosts(&[OWNER, 2], Action::Kill)?;
-        simulation.apply_action(Action::Start(0, DiskState::Current))?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
-        simulation.run_for(seconds(30.0))?;
-        assert!(!simulation.get_routed_keys(OWNER, OWNER).contains(&0), "n{OWNER} routes the stopped key 0");
+fn old_disk_waits_for_the_only_holder_of_a_stop() -> TestResult {
+    [DiskState::Old, DiskState::Empty].into_iter().try_for_each(|disk| {
+        run_scenario(&[("nrt", 3)], |simulation| {
+            start_without_the_only_holder(simulation, disk)?;
+            assert_only_new_rows_are_routed(simulation)?;
+            assert!(simulation.is_fresh(OWNER) && simulation.is_routed_everywhere(OWNER, &[1]));
+            simulation.apply_action(Action::Start(2, DiskState::Current))?;
+            for _ in 0..2000 {
+                simulation.run_for(seconds(0.005))?;
+                assert!([0, OWNER].iter().all(|&host| !simulation.get_routed_keys(host, OWNER).contains(&0)));
+            }
+            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn inherited_rows_stay_unrouted_across_restarts_until_the_holder_answers() -> TestResult {
+    run_scenario(&[("nrt", 3)], |simulation| {
+        start_without_the_only_holder(simulation, DiskState::Old)?;
+        for table_action in [Action::KeepTable(OWNER), Action::DeleteTable(OWNER)] {
+            simulation.run_for(seconds(20.0))?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.apply_action(table_action)?;
+            simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[]));
+            assert_eq!(simulation.get_node(OWNER).unwrap().get_status().silent_holder.as_deref(), Some("n2"));
+        }
+        simulation.apply_action(Action::Start(2, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
         Ok(())
-    };
-    run_scenario(&[("nrt", 3)], scenario).unwrap();
+    })
+}
+
+/// K511. The peer has rebooted too, so neither it nor the owner has a quorum.
+#[test]
+fn start_without_a_quorum_accepts_writes_and_serves_stale_answers() -> TestResult {
+    for disk in [DiskState::Old, DiskState::Empty, DiskState::Current] {
+        run_scenario(&[("nrt", 5)], |simulation| {
+            simulation.apply_action(Action::BackUpDisk(OWNER))?;
+            simulation.start_instance(OWNER, 2)?;
+            simulation.run_until_converged()?;
+            simulation.isolate_hosts(0, &[0, OWNER])?;
+            simulation.apply_action(Action::Reboot(0))?;
+            simulation.apply_action(Action::Kill(OWNER))?;
+            simulation.apply_action(Action::DeleteTable(OWNER))?;
+            simulation.apply_action(Action::Start(0, DiskState::Current))?;
+            simulation.apply_action(Action::Start(OWNER, disk))?;
+            simulation.run_for(seconds(10.0))?;
+            assert_only_new_rows_are_routed(simulation)?;
+            assert!(!simulation.is_fresh(OWNER) && simulation.get_node(OWNER).unwrap().get_status().awaits_quorum);
+            assert_eq!(simulation.get_routed_keys(0, OWNER), [1]);
+            // Only the original disk needs no answer of a dead member.
+            simulation.apply_action(Action::Kill(4))?;
+            simulation.heal_paths(0)?;
+            // An empty disk's write of this row is concurrent with the first.
+            simulation.start_instance(OWNER, 1)?;
+            simulation.run_for(seconds(1.0))?;
+            assert!(simulation.is_routed_everywhere(OWNER, if disk == DiskState::Current { &[0, 1, 2] } else { &[1] }));
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
 fn reboot_beside_a_ready_neighbor_turns_fresh_although_most_members_are_dead() -> TestResult {
+    [DiskState::Current, DiskState::Old, DiskState::Empty].into_iter().try_for_each(reboot_beside_ready_neighbor)
+}
+
+fn reboot_beside_ready_neighbor(disk: DiskState) -> TestResult {
     run_scenario(&[("nrt", 4), ("syd", 3)], |simulation| {
+        simulation.apply_action(Action::BackUpDisk(OWNER))?;
         simulation.apply_to_hosts(&[0, 2, 3, 5, 6], Action::Kill)?;
         simulation.run_for(seconds(15.0))?;
         simulation.apply_action(Action::Reboot(OWNER))?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.apply_action(Action::Start(OWNER, disk))?;
         simulation.wait_until(seconds(15.0), |simulation| simulation.is_fresh(OWNER))?;
         assert_eq!(simulation.get_routed_keys(OWNER, 4), INITIAL_KEYS);
         Ok(())
@@ -179,11 +266,13 @@ fn reboot_beside_a_ready_neighbor_turns_fresh_although_most_members_are_dead() -
 fn removal_of_dead_members_ends_the_wait() -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
         simulation.apply_action(Action::BackUpDisk(OWNER))?;
-        simulation.apply_to_hosts(&[OWNER, 2, 3], Action::Reboot)?;
+        simulation.apply_to_hosts(&[OWNER, 2, 3], Action::Kill)?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
-        assert_start_waits(simulation, OWNER)?;
-        simulation.apply_action(Action::RemoveMember(0, 3))?;
-        simulation.wait_until(seconds(5.0), |simulation| simulation.is_fresh(OWNER)).map(drop)
+        assert_only_new_rows_are_routed(simulation)?;
+        simulation.apply_to_hosts(&[2, 3], |host| Action::RemoveMember(0, host))?;
+        simulation
+            .wait_until(seconds(5.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
+            .map(drop)
     })
 }
 
@@ -284,12 +373,16 @@ fn first_server_that_reboots_right_after_the_second_has_joined_waits_for_it() ->
 /// The snapshot has the same bits as the current disk of a fleet of one, so only a seed can tell them apart.
 #[test]
 fn disk_snapshot_from_before_the_other_members_founds_no_cluster() {
+    assert_early_snapshot_stays_stale(false);
+}
+
+fn assert_early_snapshot_stays_stale(has_bootstrap: bool) {
     let scenario = |simulation: &mut Simulation| {
         simulation.form_fleet(&[0])?;
         simulation.apply_action(Action::SnapshotDisk(0))?;
         simulation.apply_action(Action::Start(1, DiskState::Empty))?;
         simulation.run_until_converged()?;
-        simulation.get_config_mut(0).bootstrap = false;
+        simulation.get_config_mut(0).bootstrap = has_bootstrap;
         simulation.isolate_hosts(0, &[0])?;
         simulation.restart_agent(0, DiskState::Old)?;
         simulation.run_for(seconds(5.0))
@@ -297,6 +390,13 @@ fn disk_snapshot_from_before_the_other_members_founds_no_cluster() {
     let mut simulation = Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 2)])));
     scenario(&mut simulation).unwrap();
     assert!(!simulation.is_fresh(0), "n0 is fresh without its peers");
+}
+
+/// K14: with `bootstrap`, the snapshot and its inputs are those of a fleet of one, which must become fresh.
+#[test]
+#[should_panic(expected = "n0 is fresh without its peers")]
+fn disk_snapshot_from_before_the_other_members_founds_no_cluster_with_bootstrap() {
+    assert_early_snapshot_stays_stale(true);
 }
 
 /// Applies `start` to [`OWNER`] as a cut ends. Its region, a majority, has missed its stop and counts all holders as dead.

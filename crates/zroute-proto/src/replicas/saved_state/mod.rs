@@ -47,6 +47,8 @@ pub(crate) struct TableWriters {
     pub assigned: Vec<DotRange>,
     /// The start of the first writer since the last merge of unseen dots. No other history has superseded its changes.
     pub min_repeat_version: Option<u64>,
+    /// The [`WriterRecord::min_verified_version`](crate::identity::lineage::WriterRecord) of the next writer.
+    pub min_verified_version: u64,
     /// No process of the table has reached the fleet, so the next one starts as if it had no table.
     pub is_unverified: bool,
 }

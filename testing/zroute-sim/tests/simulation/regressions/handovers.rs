@@ -90,9 +90,11 @@ fn refused_process_exits_while_the_survivor_waits_for_a_quorum() -> TestResult {
     let simulation = &mut create_fleet(0);
     simulation.apply_action(Action::CloneHost(ORIGINAL, CLONE))?;
     simulation.run_for(seconds(20.0))?;
-    // The survivor reaches 2 of 4 members, and 1 of its 3 regional peers.
-    simulation.apply_to_hosts(&[2, 3], Action::Kill)?;
+    // The survivor reaches 2 of 4 members, and no ready one.
+    simulation.apply_to_hosts(&[0, 2, 3], Action::Reboot)?;
+    simulation.apply_action(Action::Start(0, DiskState::Current))?;
     simulation.restart_agent(ORIGINAL, DiskState::Empty)?;
+    simulation.run_for(seconds(20.0))?;
     simulation.apply_action(Action::Start(CLONE, DiskState::Current))?;
     simulation.run_for(seconds(30.0))?;
     assert!(!simulation.is_fresh(ORIGINAL));

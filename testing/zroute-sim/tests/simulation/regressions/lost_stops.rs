@@ -78,7 +78,8 @@ fn lost_stop_yields_to_a_later_start_that_the_owner_recovers_afterwards() -> Tes
         simulation.apply_action(Action::RemoveLinkFault(0))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
         simulation.run_for(seconds(30.0))?;
-        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), [1]);
+        assert_eq!(simulation.find_row(OWNER, OWNER, 0).unwrap().state, State::Stopped);
+        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), []);
         simulation.heal_paths(1)?;
         assert!(simulation.is_routed_everywhere(OWNER, &Vec::from_iter(0..MANY_KEYS.end)));
         Ok(())

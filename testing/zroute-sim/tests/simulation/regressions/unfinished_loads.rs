@@ -114,7 +114,8 @@ fn owner_whose_holder_falls_silent_serves_its_backup_and_no_loaded_row() -> Test
         wait_for_partial_load(simulation, OWNER)?;
         simulation.apply_action(Action::Pause(HOLDER))?;
         simulation.run_for(seconds(40.0))?;
-        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), INITIAL_KEYS);
+        assert_eq!(simulation.get_held_keys(OWNER, OWNER), INITIAL_KEYS);
+        assert_eq!(simulation.get_routed_keys(OWNER, OWNER), []);
         simulation.apply_action(Action::Resume(HOLDER))?;
         simulation.run_until_converged()?;
         assert_eq!(simulation.get_routed_keys(OWNER, OWNER).len(), ROW_COUNT);

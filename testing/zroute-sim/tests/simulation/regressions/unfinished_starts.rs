@@ -12,24 +12,6 @@ const OBSERVER: HostIndex = 0;
 const OWNER: HostIndex = 1;
 
 #[test]
-fn owner_without_a_quorum_is_unrouted_until_it_is_ready() -> TestResult {
-    run_scenario(&[("nrt", 5)], |simulation| {
-        simulation.isolate_hosts(0, &[OBSERVER, OWNER])?;
-        simulation.apply_action(Action::Kill(OWNER))?;
-        simulation.apply_action(Action::DeleteTable(OWNER))?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
-        simulation.run_for(seconds(24.0))?;
-        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
-        simulation.run_for(seconds(2.0))?;
-        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), []);
-        assert!(simulation.get_node(OBSERVER).unwrap().get_status().incomplete_owner_count > 0);
-        simulation.heal_paths(0)?;
-        assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
-        Ok(())
-    })
-}
-
-#[test]
 fn owner_that_restarts_before_each_start_ends_is_unrouted_until_it_is_ready() -> TestResult {
     run_scenario(&[("nrt", 4)], |simulation| {
         simulation.apply_action(Action::Kill(3))?;
@@ -188,10 +170,25 @@ fn owner_that_died_during_its_first_check_is_routed_as_soon_as_it_returns() -> T
     })
 }
 
-/// Peers cannot tell this owner from one whose instances have crashed.
+/// K139: peers cannot tell this owner from one whose instances have crashed.
 #[test]
 #[should_panic(expected = "the running instances are unrouted")]
-fn running_instances_stay_routed_however_long_a_start_takes() {
+fn running_instances_stay_routed_however_often_a_start_is_interrupted() {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::Kill(3))?;
+        for _ in 0..11 {
+            simulation.apply_action(Action::KeepTable(OWNER))?;
+            simulation.restart_agent(OWNER, DiskState::Current)?;
+            simulation.run_for(seconds(2.5))?;
+        }
+        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS, "the running instances are unrouted");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn running_instances_stay_routed_through_a_start_without_a_table_in_a_minority() {
     run_scenario(&[("nrt", 5)], |simulation| {
         simulation.isolate_hosts(0, &[OBSERVER, OWNER])?;
         simulation.apply_action(Action::Kill(OWNER))?;
