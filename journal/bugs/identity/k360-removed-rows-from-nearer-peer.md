@@ -28,5 +28,5 @@ They were hidden before too if the heal came during the start, and the runbook w
 **Limits.** A named writer whose record the directory lacks is compared by its last version, which follows its host's clock. If that was ahead, the removal is revoked as before, which loses nothing.
 So is one that names no version.
 
-**Tests.** `late_removal_is_revoked_by_replacement.py` failed without the fix, also with `--reboot`. Its `--own-removal` covers the announcement.
+**Tests.** `late_removal_is_revoked_by_replacement.py` failed without the fix, also with `--reboot`. Its `--own-removal` fails without the announcement.
 `removed_rows_return_from_nearer_lagging_peer.py` has the original race, and `outdated_removal_deletes_recovered_rows.py` the failed attempt.
