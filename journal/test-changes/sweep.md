@@ -10,4 +10,5 @@
 | Stable components | Only a host that has lost its disk can be undiscoverable | Also one with a new address, under the same condition: no running host in reach has its address, and it has none of theirs | In seeds 10040134 and 10047655 its only peer in reach was a copy of a memory, at an address that nobody knew. A restored snapshot no longer counts as knowing a later address |
 | Stable components | A paused host is a contact of a start | Only during the first 4 s of its pause | In seed 10048794 the only seed of a server with an empty disk and a new address stayed paused, which is K100 |
 | Durability (P1) after an exit for a duplicate name | Its exemption for a failed holder never applied, since convergence erases the outages first | Exempt only if every host that the process could reach at its exit has lost its table since | In seeds 10048437 and 10055631 the only such host lost its disk, which is K27. K710's seed and test are not exempt |
+| Propagation (P3) | It applies to an undiscoverable host | From 10 s after that has ended | In seed 10053319 two hosts were alone, and neither had the other's address |
 | `name_that_stays_alive_at_another_address_fences_the_node` | | It passes the new parameter | The assertions are the same |

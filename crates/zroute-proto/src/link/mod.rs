@@ -46,7 +46,10 @@ use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::stall_clock::StallClock;
 use crate::timers::{Time, Timer};
-use crate::wire::Load;
+use crate::wire::{Hello, Load};
+
+/// More links than that do not close while one hello crosses the loopback interface.
+const MAX_CLOSED_NONCES: usize = 32;
 
 /// What has happened to a link, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +119,8 @@ pub(crate) struct LinkSet {
     decoding_limiters: MemberLimiters,
     outbox: Vec<OutgoingMessage>,
     closing: Vec<ConnectionId>,
+    /// The nonces of the last links that have closed without a peer. Their hellos may still arrive at this node.
+    closed_nonces: VecDeque<u32>,
     link_events: VecDeque<LinkEvent>,
 }
 
@@ -145,6 +150,7 @@ impl LinkSet {
             decoding_limiters: MemberLimiters::default(),
             outbox: Vec::new(),
             closing: Vec::new(),
+            closed_nonces: VecDeque::new(),
             link_events: VecDeque::new(),
         }
     }
@@ -196,8 +202,19 @@ impl LinkSet {
                 self.adjacencies.remove(&peer.id);
             }
         }
+        if link.peer.is_none() {
+            self.closed_nonces.truncate(MAX_CLOSED_NONCES - 1);
+            self.closed_nonces.push_front(link.nonce);
+        }
         self.link_events.push_back(LinkEvent::Closed(connection));
         self.report_change(env);
+    }
+
+    /// Returns whether `hello` names this process, which has not sent it. Its sender is then a copy of the same memory.
+    pub(crate) fn is_from_copy(&self, env: &Environment, hello: &Hello<'_>) -> bool {
+        (hello.id, hello.incarnation) == (env.id, env.incarnation)
+            && !self.closed_nonces.contains(&hello.nonce)
+            && self.links.values().all(|link| link.nonce != hello.nonce)
     }
 
     fn report_change(&mut self, env: &mut Environment) {

@@ -124,3 +124,17 @@ fn link_that_drops_only_the_largest_datagrams_stops_working() {
         assert_eq!(fixtures.each_ref().map(|fixture| fixture.links.is_link_working(CONNECTION)), [is_working; 2]);
     }
 }
+
+#[test]
+fn own_hello_is_of_no_copy_also_after_its_link_has_closed() {
+    let (mut fixture, mut copy, connection) = (Fixture::new(), Fixture::new(), ConnectionId(1));
+    let Fixture { env, links, .. } = &mut fixture;
+    links.open_link(env, connection, None);
+    let encoded = links.encode_hello(env, &links[connection], true, false, Default::default());
+    let Ok(crate::wire::Datagram::Hello(hello)) = crate::wire::Datagram::decode(&encoded) else { panic!("no hello") };
+    assert!(!links.is_from_copy(env, &hello));
+    links.close_link(env, connection);
+    assert!(!links.is_from_copy(env, &hello));
+    copy.env.incarnation = env.incarnation;
+    assert!(copy.links.is_from_copy(&copy.env, &hello));
+}

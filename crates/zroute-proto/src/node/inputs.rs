@@ -90,6 +90,9 @@ impl Node {
     }
 
     fn handle_hello(&mut self, connection: ConnectionId, hello: &Hello<'_>) {
+        if self.links.contains(connection) && self.links.is_from_copy(&self.env, hello) {
+            self.with_topology(crate::topology::Topology::renew_incarnation);
+        }
         let confirmation = self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, hello);
         self.detector.observe_hello(&mut self.env);
         self.dispatch_events();

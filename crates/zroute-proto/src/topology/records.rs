@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
 use zroute_table::OwnerIndex;
 
 use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
@@ -95,6 +96,11 @@ pub(crate) struct DuplicateName {
 pub(super) fn schedule_record(env: &mut Environment, adjacency_count: usize) {
     env.timers
         .schedule_throttled(Timer::OwnRecord, MIN_RECORD_INTERVAL + RECORD_INTERVAL_PER_LINK * adjacency_count as u32);
+}
+
+/// Peers never exchange records with equal sequences, so processes that follow the same `sequence` must differ.
+fn compute_next_sequence(sequence: u64, incarnation: u64) -> u64 {
+    sequence + SEQUENCE_JUMP + incarnation % SEQUENCE_JUMP
 }
 
 impl Topology {
@@ -278,6 +284,16 @@ impl Topology {
         if held_count.is_some() { self.admit_notice(now, id, count_encoded_bytes(record)) } else { Ok(()) }
     }
 
+    /// Makes this process another one than that of which its memory is a copy.
+    pub(crate) fn renew_incarnation(&mut self, cx: &mut Context<'_>) {
+        cx.env.incarnation += cx.env.rng.random_range(1..=MAX_INCARNATION_STEP);
+        let own = &self.members[cx.env.own_index].record;
+        let sequence = compute_next_sequence(own.sequence, cx.env.incarnation);
+        let record = LinkRecord { incarnation: cx.env.incarnation, sequence, ..LinkRecord::clone(own) };
+        self.members.replace_record(cx.env.own_index, record.into());
+        self.invalidate_own_record(cx);
+    }
+
     /// Makes this node's next record supersede an [`EntryKind::Own`].
     pub(crate) fn supersede_entry(&mut self, cx: &mut Context<'_>, entry: &MapEntry) -> Option<DuplicateName> {
         let (other, own) = (&entry.record, &self.members[cx.env.own_index]);
@@ -297,8 +313,7 @@ impl Topology {
         let superseded = cx.state.is_joined().then_some(other.incarnation).into_iter().chain(earlier);
         let record = LinkRecord {
             incarnation: cx.env.incarnation,
-            // Peers never exchange records with equal sequences, so processes that answer the same one must differ.
-            sequence: other.sequence + SEQUENCE_JUMP + cx.env.incarnation % SEQUENCE_JUMP,
+            sequence: compute_next_sequence(other.sequence, cx.env.incarnation),
             superseded_incarnations: superseded.take(MAX_SUPERSEDED_PROCESSES).collect(),
             ..LinkRecord::clone(&own.record)
         };

@@ -36,7 +36,8 @@ fn find_late_nodes(evidence: &Evidence, (owner, write, time): Acknowledgment) ->
     let history = &evidence.owners[owner];
     let origin_host = history.writes[write].origin.host;
     let is_eligible = |host: HostIndex| {
-        evidence.health.hosts[host].outage_end <= time - SETTLING_TIME
+        let health = &evidence.health.hosts[host];
+        health.outage_end.max(health.undiscoverable_end) <= time - SETTLING_TIME
             && evidence.views[host].is_ready
             && evidence.views[host].fenced_at.is_none()
             && evidence.health.is_path_healthy_since(origin_host, host, time - SETTLING_TIME)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation};
+use zroute_sim::{Action, DiskState, FleetOptions, LinkEffect, LinkFault, Simulation, Topology};
 
 use crate::support::{
     Scenario, TestResult, assert_no_flaps, get_node_id, run_configured_scenario, run_scenario, seconds,
@@ -207,4 +207,38 @@ fn fleet_that_restarts_under_long_round_trips_does_not_saturate_its_uplinks() ->
         })?;
     }
     Ok(())
+}
+
+/// Runs a copy of host 0 on host 2, while host 1 moves to a new address. Selects the fleets in which the original has
+/// the copy's address as a seed if `is_copy_a_seed`, and otherwise the others.
+fn run_copy_beside_moved_host(is_copy_a_seed: bool) -> TestResult {
+    let fleets = (0..).map(|seed| Simulation::new(&FleetOptions::new(seed, Topology::new(&[("bom", 3)]))));
+    let select_fleet = |mut simulation: Simulation| {
+        let address = simulation.get_config_mut(2).advertise_address;
+        (simulation.get_config_mut(0).seeds.contains(&address) == is_copy_a_seed).then_some(simulation)
+    };
+    fleets.filter_map(select_fleet).take(8).try_for_each(|mut simulation| {
+        simulation.form_fleet(&[0, 1])?;
+        simulation.apply_action(Action::SnapshotHost(0))?;
+        simulation.apply_action(Action::Kill(1))?;
+        simulation.apply_action(Action::RestoreSnapshot(0, 2))?;
+        simulation.apply_action(Action::ChangeAddress(1))?;
+        simulation.run_for(seconds(12.0))?;
+        simulation.apply_action(Action::Start(1, DiskState::Current))?;
+        simulation.run_for(seconds(30.0))?;
+        assert_eq!(simulation.get_fence_messages().len(), 1);
+        simulation.run_until_converged().map(drop)
+    })
+}
+
+#[test]
+fn two_copies_of_one_memory_do_not_take_each_other_for_themselves() -> TestResult {
+    run_copy_beside_moved_host(true)
+}
+
+/// K604.
+#[test]
+#[should_panic(expected = "HealthyRoutes")]
+fn copy_of_a_memory_that_nobody_dials_finds_a_moved_host() {
+    run_copy_beside_moved_host(false).unwrap_or_else(|violation| panic!("{violation}"));
 }
