@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod scheduler;
+mod vm_generation;
 
 use std::fs::OpenOptions;
 use std::io;
@@ -17,6 +18,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
 
 pub use self::scheduler::prioritize_thread;
+pub use self::vm_generation::VmGeneration;
 
 const WORD_BYTES: usize = size_of::<u64>();
 

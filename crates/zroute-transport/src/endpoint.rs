@@ -67,6 +67,10 @@ impl Endpoint {
         }
     }
 
+    pub(crate) fn renew_server_name(&mut self) {
+        self.server_name = ServerName::generate(&self.config.cluster);
+    }
+
     pub(crate) fn set_keys(&mut self, keys: ClusterKeys) {
         self.credentials = Credentials::new(&keys, &self.config.protocol_versions);
         self.config.keys = keys;

@@ -89,6 +89,11 @@ impl Transport {
         })
     }
 
+    /// Takes a new id, so that a transport of which this one's memory is a copy no longer counts as this one.
+    pub fn renew_id(&mut self) {
+        self.endpoint.renew_server_name();
+    }
+
     /// Returns the bound address, with the port that the kernel chose for port 0.
     pub fn get_local_address(&self) -> SocketAddr {
         self.endpoint.egress.socket.address

@@ -35,6 +35,8 @@ pub struct FleetOptions {
     pub page_limits: PageLimits,
     /// Which links carry every change.
     pub flooding_topology: FloodingTopology,
+    /// Whether the hosts have a counter that each restore of a snapshot raises.
+    pub has_vm_generation: bool,
     /// Whether to check healthy routes and P3.
     pub forbids_masking: bool,
     /// Whether healthy routes and P3 exempt an owner while any node loads its pages, which masks it.
@@ -56,6 +58,7 @@ impl FleetOptions {
             retention: None,
             page_limits: PageLimits::default(),
             flooding_topology: FloodingTopology::default(),
+            has_vm_generation: false,
             forbids_masking: true,
             allows_loads: false,
             time_step: None,
@@ -96,7 +99,9 @@ impl Fleet {
             config.tuning.topology = options.flooding_topology;
             config.page_limits = options.page_limits;
             config.retention = options.retention.unwrap_or(config.retention);
-            Host::new(host, config, Random::from_rng(&mut random))
+            let mut host = Host::new(host, config, Random::from_rng(&mut random));
+            host.vm_generation = options.has_vm_generation.then_some(0);
+            host
         };
         Self {
             now: START_TIME,

@@ -82,6 +82,8 @@ pub(crate) struct Host {
     pub(crate) events: Vec<Event>,
     pub(crate) start_count: u32,
     pub(crate) boot_id: u64,
+    /// The hypervisor's counter of restores, if the host has one.
+    pub(crate) vm_generation: Option<u64>,
     pub(crate) clock_offset_us: i64,
     /// The total time for which the monotonic clocks have been stopped.
     suspended_duration: Duration,
@@ -111,6 +113,7 @@ impl Host {
             events: Vec::new(),
             start_count: 0,
             boot_id: random.random(),
+            vm_generation: None,
             clock_offset_us: random.random_range(-100_000..100_000),
             suspended_duration: Duration::ZERO,
             is_starved: false,
@@ -181,6 +184,7 @@ impl Host {
     pub(crate) fn restore_snapshot(&mut self, now: Time, snapshot: &mut Self, snapshot_time: Time) {
         (self.process, self.table) = (snapshot.process.take(), None);
         (self.boot_id, self.suspended_duration) = (snapshot.boot_id, snapshot.suspended_duration);
+        self.vm_generation = snapshot.vm_generation.map(|generation| generation + 1);
         self.config = Config { advertise_address: self.config.advertise_address, ..snapshot.config.clone() };
         self.disk.restore_snapshot(&mut snapshot.disk);
         self.start_count += 1;
@@ -266,6 +270,9 @@ impl Host {
                 node.renew_leases(clock, changes.clone(), std::sync::Weak::new());
             }
             node.submit_write(clock, id, write);
+        }
+        if let Some(generation) = self.vm_generation {
+            node.observe_vm_generation(clock, generation, || self.random.random());
         }
         let deadline = node.advance(clock, &mut Endpoint { network, outbox: &mut self.outbox });
         process

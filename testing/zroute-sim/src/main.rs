@@ -32,6 +32,9 @@ struct Arguments {
     /// In `run` and `replay`, gives every seed extra faults of these kinds.
     #[arg(long, global = true, value_delimiter = ',')]
     extra_faults: Vec<ExtraFaultKind>,
+    /// In `run` and `replay`, sets whether hosts learn of a restore from their hypervisor. By default the seed decides.
+    #[arg(long, global = true)]
+    vm_generation: Option<bool>,
     /// In `run` and `replay`, floods to random peers, as `topology=uniform` does, with at least 100 Mbit/s for each region.
     #[arg(long, global = true)]
     uniform: bool,
@@ -168,6 +171,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             [] => RandomScenario::generate(seed),
             kinds => RandomScenario::generate_with_extra_faults(seed, kinds),
         };
+        scenario.options.has_vm_generation = arguments.vm_generation.unwrap_or(scenario.options.has_vm_generation);
         if arguments.uniform {
             scenario.use_uniform_topology();
         }

@@ -1,7 +1,9 @@
 //! The repair of reused dots.
 //!
-//! A virtual machine that is reverted together with its memory assigns dots a second time, and no merge can tell their
-//! two contents apart. So the owner compares its rows with a peer's key by key, and writes those that differ again.
+//! A virtual machine that is restored without notice assigns dots a second time, and no merge can tell their two
+//! contents apart. So the owner compares its state with a peer's key by key. The two runs share all versions below
+//! `min_fork_version`: a key that only the peer has changed since then takes the peer's content, and the owner
+//! writes any other that differs again.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +15,9 @@ use super::health::{CheckFailure, Health};
 use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::store::Store;
-use crate::identity::dots::Dot;
+use crate::identity::control::ControlChange;
+use crate::identity::deletes::Deletes;
+use crate::identity::dots::{Dot, DotSet};
 
 type KeyEntries<'a> = SmallVec<[(Dot, Change<'a>); 1]>;
 
@@ -30,20 +34,32 @@ fn append_repair<'a>(output: &mut Vec<u8>, entries: impl Iterator<Item = (Dot, C
     Change::new(id, Some(Content { health, ..content })).encode(output);
 }
 
+fn iter_key_dots(id: &str, entries: &KeyEntries<'_>, deletes: &Deletes) -> impl Iterator<Item = Dot> {
+    entries.iter().map(|(dot, _)| *dot).chain(deletes.find_tombstones(id, 0))
+}
+
+/// Returns whether a side with `deletes` and the key's `entries` may have changed `id` at `min_version` or later.
+fn is_changed_since(min_version: u64, id: &str, entries: &KeyEntries<'_>, deletes: &Deletes) -> bool {
+    iter_key_dots(id, entries, deletes).any(|dot| dot.version >= min_version)
+        || (entries.is_empty() && deletes.get_last_forgotten() >= min_version)
+}
+
 impl Replica {
-    /// Returns encoded changes for the keys on which this replica and a peer differ, other than by the peer's delay.
-    /// `peer_entries` are all entries of the peer, whose last reply is `snapshot`.
+    /// Returns encoded changes for the keys that a merge with a peer would get wrong. `peer_entries` are
+    /// all entries of the peer, whose last reply is `snapshot`.
     pub(crate) fn list_fork_repairs<'a>(
         &'a self,
         store: &'a Store,
         snapshot: &Snapshot,
         peer_entries: impl Iterator<Item = (Dot, Change<'a>)>,
+        min_fork_version: u64,
     ) -> Vec<u8> {
         let mut keys = BTreeMap::<&str, [KeyEntries<'a>; 2]>::new();
         self.iter_entries(store, |_| true)
             .for_each(|own| keys.entry(own.change.id).or_default()[0].push((own.dot, own.change)));
         peer_entries.for_each(|(dot, change)| keys.entry(change.id).or_default()[1].push((dot, change)));
-        let deletes = self.history.get_deletes();
+        let (deletes, mut peer_deletes) = (self.history.get_deletes(), Deletes::default());
+        snapshot.history.deletes.iter().for_each(|other| peer_deletes.join(other, &DotSet::default()));
         let lacks_unnamed_delete = self
             .get_seen()
             .difference(&snapshot.seen)
@@ -51,13 +67,43 @@ impl Replica {
             .any(|range| range.start <= deletes.get_forgotten(range.writer));
         let mut repairs = Vec::new();
         for (id, [own, other]) in keys {
-            let mut own_dots = own.iter().map(|(dot, _)| *dot).chain(deletes.find_tombstones(id, 0));
-            let is_peer_behind =
-                own_dots.any(|dot| !snapshot.seen.contains(dot)) || (own.is_empty() && lacks_unnamed_delete);
-            let is_equal = own.len() == other.len() && own.iter().all(|entry| other.contains(entry));
-            if !is_equal && !is_peer_behind {
-                append_repair(&mut repairs, own.into_iter().chain(other));
+            // A change that the peer lacks supersedes only lower versions, whichever run has assigned them.
+            let peer_version = iter_key_dots(id, &other, &peer_deletes).map(|dot| dot.version).max();
+            let is_peer_behind = iter_key_dots(id, &own, deletes)
+                .any(|dot| !snapshot.seen.contains(dot) && Some(dot.version) > peer_version)
+                || (own.is_empty()
+                    && lacks_unnamed_delete
+                    && other.iter().all(|(dot, _)| self.get_seen().contains(*dot)));
+            if is_peer_behind || (own.len() == other.len() && own.iter().all(|entry| other.contains(entry))) {
+                continue;
             }
+            let is_peer_ahead = !is_changed_since(min_fork_version, id, &own, deletes)
+                && is_changed_since(min_fork_version, id, &other, &peer_deletes);
+            // The merge skips an entry whose dot this replica has seen. A new writer has only rows of the live boot.
+            match other[..] {
+                _ if is_peer_ahead && other.iter().all(|(dot, _)| !self.get_seen().contains(*dot)) => {}
+                [(dot, change)] if is_peer_ahead && self.history.is_of_live_boot(dot) => change.encode(&mut repairs),
+                _ => append_repair(&mut repairs, own.into_iter().chain(other)),
+            }
+        }
+        repairs
+    }
+
+    /// Returns encoded repeats of the drain and the mutes from `min_version` on that the peer lacks although it has seen their dots.
+    pub(crate) fn list_setting_repairs(&self, snapshot: &Snapshot, min_version: u64) -> Vec<u8> {
+        let mut keys = Vec::new();
+        for own in self.history.iter_settings().filter(|own| own.is_enabled) {
+            if own.dot.version >= min_version
+                && snapshot.seen.contains(own.dot)
+                && !snapshot.history.settings.iter().any(|other| other.key == own.key && other.is_enabled)
+            {
+                keys.push(own.key);
+            }
+        }
+        keys.dedup();
+        let mut repairs = Vec::new();
+        for key in keys {
+            Change::new(&ControlChange::Setting { key, is_enabled: true }.format_id(), None).encode(&mut repairs);
         }
         repairs
     }

@@ -61,6 +61,7 @@ pub(crate) struct FailureDetector {
     members: OwnerMap<MemberState>,
     heartbeats: Heartbeats,
     suspensions: SuspensionDetector,
+    last_suspension_at: Option<Time>,
     /// From this time on the node has heard peers for long enough to know who is dead. `NEVER` while it hears none.
     deaths_verified_at: Time,
 }
@@ -80,6 +81,7 @@ impl FailureDetector {
             members,
             heartbeats: Heartbeats::new(own, (env.incarnation >> 12) as u8),
             suspensions: SuspensionDetector::default(),
+            last_suspension_at: None,
             deaths_verified_at: NEVER,
         }
     }
@@ -206,12 +208,18 @@ impl FailureDetector {
             return false;
         };
         self.heartbeats.record_suspension(env.now, suspension.lost_time);
+        self.last_suspension_at = Some(env.now);
         schedule_liveness(env, env.now);
         if suspension.is_long {
             env.counters.host_suspensions += 1;
             self.clock.record_resumption(env.now);
         }
         suspension.is_long
+    }
+
+    /// Returns when peers last showed that this node's clock had stopped.
+    pub(crate) fn get_last_suspension_time(&self) -> Option<Time> {
+        self.last_suspension_at
     }
 
     pub(crate) fn handle_heartbeats(

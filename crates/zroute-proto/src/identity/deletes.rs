@@ -83,6 +83,11 @@ impl Deletes {
         self.find_writer(id).map_or(0, |deletes| deletes.forgotten)
     }
 
+    /// Returns the highest [`WriterDeletes::forgotten`] of all writers.
+    pub(crate) fn get_last_forgotten(&self) -> u64 {
+        self.writers.iter().map(|deletes| deletes.forgotten).max().unwrap_or(0)
+    }
+
     /// Returns the highest version of any delete, or 0.
     pub(crate) fn get_last_delete(&self) -> u64 {
         let forgotten = self.writers.iter().map(|deletes| deletes.forgotten.max(deletes.replacement));

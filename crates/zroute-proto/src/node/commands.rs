@@ -2,16 +2,20 @@
 
 use std::net::SocketAddr;
 
+use rand::SeedableRng;
+
 use super::Node;
 use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
 use crate::data::write_mark::UnknownVersion;
 use crate::event::{DiskError, Event, WaitId, Write, WriteError, WriteId};
+use crate::lifecycle::Lifecycle;
 use crate::propagation::WaitRequest;
 use crate::timers::Time;
-use crate::topology::RecordInterner;
-use crate::writer::{CheckUpdate, HealthAges};
+use crate::topology::{RecordInterner, Topology};
+use crate::wire::Phase;
+use crate::writer::{CheckUpdate, HealthAges, LocalWriter};
 
 /// Why a member was not removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +36,28 @@ impl Node {
             return self.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::NotReady) });
         }
         self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
+    }
+
+    /// Reports the hypervisor's counter of restores, if the host has one. The driver reads it before each [`Self::advance`],
+    /// after the writes for that call have arrived. `draw_seed` must not depend on the process's memory.
+    ///
+    /// Returns whether the counter has changed.
+    pub fn observe_vm_generation(&mut self, now: Time, generation: u64, draw_seed: impl FnOnce() -> u64) -> bool {
+        if self.replicas.get_table_writers().vm_generation == generation {
+            return false;
+        }
+        self.observe_time(now);
+        self.replicas.get_table_writers_mut().vm_generation = generation;
+        self.env.rng = SeedableRng::seed_from_u64(draw_seed());
+        self.with_writer(LocalWriter::handle_restore);
+        if self.get_state().get_phase() != Phase::Joining {
+            tracing::warn!(generation, "this virtual machine was restored from a snapshot");
+            self.with_topology(Topology::renew_incarnation);
+            if self.topology.count_members() > 1 {
+                self.handle_long_pause(Lifecycle::handle_long_suspension);
+            }
+        }
+        true
     }
 
     /// Starts to wait until every member's lookups show this node's changes up to a version, and its drain state.

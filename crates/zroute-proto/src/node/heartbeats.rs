@@ -13,6 +13,13 @@ impl Node {
             self.handle_long_pause(Lifecycle::handle_long_suspension);
         }
         self.detector.handle_heartbeats(&mut self.env, &self.links, connection, packet);
+        let (state, run_time) = (self.get_state(), self.get_run_time());
+        let Self { writer, env, replicas, links, detector, .. } = self;
+        let cx = &crate::writer::Context { env, state, run_time, replicas };
+        if let Some(link) = links.get(connection) {
+            let opening_times = links.iter_links().map(|link| link.opened_at);
+            writer.observe_packet(cx, link.opened_at, opening_times, detector.get_last_suspension_time());
+        }
     }
 
     /// Compares the replicas with the heartbeats' summaries. The table must have no uncommitted rows.

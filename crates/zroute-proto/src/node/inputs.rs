@@ -254,6 +254,9 @@ impl Node {
             Message::FetchRequests(requests) => {
                 if let Some(request) = requests.iter().find(|request| request.owner == self.env.id) {
                     self.observe_own_coverage(&request.missing);
+                    if self.get_state().accepts_writes() {
+                        self.with_writer(|writer, cx| writer.observe_requested_dots(cx, &request.missing));
+                    }
                     self.record_own_row_request();
                 }
                 self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))

@@ -4,6 +4,7 @@ use std::ops::Add;
 
 use zroute_table::{CapacityError, OwnerIndex, OwnerVisibility};
 
+use super::owner_state::Confirmation;
 use super::{ReplicaEvent, ReplicaStore};
 use crate::data::change::Change;
 use crate::data::label::NodeId;
@@ -260,8 +261,23 @@ impl ReplicaStore {
         self.follow_pending_boot(env, index);
         self.publish_history(env, index);
         self.release_held_transactions(env, index);
+        self.query_lost_changes(env, index);
         self.check_confirmation(env, index);
         self.update_visibility(env, index);
+    }
+
+    /// Asks an owner for its dots if its last writer lacks deferred changes, since only its answer ends the wait for those.
+    fn query_lost_changes(&mut self, env: &Environment, index: OwnerIndex) {
+        let member = &self.members[index];
+        let Some(deferral) = member.deferral.as_ref().filter(|_| member.is_alive() && index != env.own_index) else {
+            return;
+        };
+        let (history, lineage) = (&member.replica.history, member.replica.history.get_lineage());
+        let is_ended = |writer| lineage.contains(writer) && lineage.iter_leaves().all(|leaf| leaf != writer);
+        let unseen = deferral.target.difference(history.get_seen()).select_writers(is_ended);
+        if member.confirmation == Confirmation::Confirmed && !history.list_missing_dots().is_superset(&unseen) {
+            self.mark_unconfirmed(index, env.now);
+        }
     }
 
     /// Ends the quarantines whose dots a merge has delivered or whose writers have ended without them, and returns the others.

@@ -40,8 +40,8 @@ pub(super) struct Identity {
     pub pending_record: Option<WriterRecord>,
     /// It assigns no further version. The next one is created once all planned changes are applied.
     pub has_ended: bool,
-    /// The next writer is announced at once, so that peers stop waiting for quarantined dots of this one.
-    announces_next_writer: bool,
+    /// The next writer is announced at once, so that peers stop waiting for quarantined or abandoned dots of this one.
+    pub announces_next_writer: bool,
     /// The first version that this process has been able to assign.
     pub first_process_version: u64,
     /// No write is planned until all planned ones are applied.

@@ -13,6 +13,7 @@ mod pending;
 mod plan;
 mod recovery;
 mod repeats;
+mod restores;
 mod stall;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use self::plan::{Growth, Plan};
 use self::recovery::Recovery;
 pub(crate) use self::recovery::RecoveryScope;
 use self::repeats::MemberLoss;
+use self::restores::Continuity;
 use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
@@ -134,6 +136,7 @@ pub(crate) struct LocalWriter {
     stall: StallState,
     identity: Identity,
     recovery: Recovery,
+    continuity: Continuity,
     verdicts: VerdictState,
     renewals: RenewalState,
 }

@@ -384,6 +384,9 @@ impl LocalWriter {
             }
         }
         if is_complete && plan.block.compress_frame(plan.changes.flush_pieces()) {
+            if plan.repeated_versions.is_some() {
+                self.continuity.record_repeat(cx.env.now);
+            }
             return Some(plan);
         }
         self.plan = Some(plan);

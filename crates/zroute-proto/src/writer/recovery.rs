@@ -11,6 +11,7 @@ use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::snapshot::Snapshot;
 use crate::identity::dots::DotSet;
+use crate::identity::lineage::WriterRecord;
 use crate::limits::{MAX_SNAPSHOT_ENTRIES, VERSION_LIMIT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, Timer, millis};
@@ -24,6 +25,8 @@ const OTHER_HOLDER_WAIT: Duration = millis(500);
 const RECOVERY_WAIT: Duration = millis(10_000);
 /// Least time between two merges after the start, since each can cause a writer that every node keeps.
 const MIN_MERGE_INTERVAL: Duration = millis(300);
+/// Time in which new links show that this node's clock has stopped, which makes the repair of reused dots exact.
+const SUSPENSION_DETECTION_TIME: Duration = millis(1200);
 /// No history reaches a higher version, and following a peer's claim of one would leave none for later writers.
 const MAX_PEER_VERSION: u64 = VERSION_LIMIT / 4 * 3;
 
@@ -86,6 +89,10 @@ pub(super) struct Recovery {
 impl Recovery {
     pub(super) fn is_merge_due(&self, now: Time) -> bool {
         matches!(self.step, RecoveryStep::Answered(..)) && now >= self.next_merge_at
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        !matches!(self.step, RecoveryStep::Idle)
     }
 
     fn get_request_mut(&mut self) -> Option<&mut RecoveryRequest> {
@@ -290,18 +297,27 @@ impl LocalWriter {
         }
         let new_dots = snapshot.seen.difference(replica.get_seen());
         let has_all_rows = !replica.is_loading && transfer.received.union(&snapshot.sent).is_superset(&snapshot.held);
-        // Only a dot that this node lacks can have ended one of its rows.
-        let drops_rows =
-            new_dots.is_empty() && !replica.list_ended_entries(cx.replicas.get_store(), &snapshot).is_empty();
-        let has_reused_dots = drops_rows || has_unassigned_dots(cx, &snapshot, &new_dots);
+        // Only a change that this node lacks can have ended one of its rows. A writer's record is none.
+        let record_dots = snapshot.history.records.iter().map(WriterRecord::get_dot);
+        let has_new_changes = new_dots.count_dots() > record_dots.filter(|dot| new_dots.contains(*dot)).count() as u64;
+        let drops_rows = !has_new_changes && !replica.list_ended_entries(cx.replicas.get_store(), &snapshot).is_empty();
+        let has_reused_dots = drops_rows
+            || has_unassigned_dots(cx, &snapshot, &new_dots)
+            || (self.continuity.may_be_restored()
+                && has_writer_after(cx, &snapshot, self.continuity.get_min_unverified_version()));
         if has_reused_dots && !(has_all_rows && self.recovery.scope == RecoveryScope::AllRows) {
             self.discard_recovery_pages(cx);
+            if !self.continuity.may_be_restored() {
+                self.recovery.next_merge_at = cx.env.now + SUSPENSION_DETECTION_TIME;
+            }
             return self.request_recovery(cx, peer, RecoveryScope::AllRows);
         }
         let mut repairs = Vec::new();
-        if has_all_rows && self.recovery.scope == RecoveryScope::AllRows && (has_reused_dots || new_dots.is_empty()) {
+        if has_all_rows && self.recovery.scope == RecoveryScope::AllRows && (has_reused_dots || !has_new_changes) {
             let peer_entries = transfer.iter_held_entries(&snapshot).chain(snapshot.iter_entries());
-            repairs = replica.list_fork_repairs(cx.replicas.get_store(), &snapshot, peer_entries);
+            let min_fork_version = self.continuity.get_min_fork_version();
+            repairs = replica.list_fork_repairs(cx.replicas.get_store(), &snapshot, peer_entries, min_fork_version);
+            repairs.extend(replica.list_setting_repairs(&snapshot, self.continuity.get_min_unverified_version()));
         }
         let previous = (replica.digest, replica.history.hash_registers());
         if !cx.replicas.merge_own_rows(cx.env, &snapshot, transfer) {
@@ -339,4 +355,14 @@ fn has_unassigned_dots(cx: &Context<'_>, snapshot: &Snapshot, new_dots: &DotSet)
                 && range.end > record.start + 1
         }),
     })
+}
+
+/// Returns whether `snapshot` has a new writer whose base has a dot of this node's table from `min_version` on.
+fn has_writer_after(cx: &Context<'_>, snapshot: &Snapshot, min_version: u64) -> bool {
+    let (lineage, writers) =
+        (cx.replicas[cx.env.own_index].replica.history.get_lineage(), cx.replicas.get_table_writers());
+    let new_records = snapshot.history.records.iter().filter(|record| !lineage.contains(record.id));
+    let mut base_ranges = new_records.flat_map(|record| record.added.iter_ranges());
+    base_ranges
+        .any(|base| writers.assigned.iter().any(|own| own.writer == base.writer && own.end.min(base.end) > min_version))
 }

@@ -12,6 +12,7 @@ use zroute_proto::{
     CheckFailure, CheckUpdate, Contacts, DiskError, Event, LeaveError, Network, Node, NodeId, PropagationReport,
     SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, Write, WriteError, WriteId,
 };
+use zroute_sys::VmGeneration;
 use zroute_table::read_boot_clock;
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
@@ -22,6 +23,7 @@ use super::member_log::MemberLog;
 use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
 use super::trace::Trace;
+use super::vm_generation::{draw_system_seed, open_vm_generation};
 use super::watchdog::Heartbeat;
 use super::{Agent, get_unix_time};
 
@@ -62,6 +64,7 @@ pub(crate) struct Driver {
     /// The id of the current survey and where its answers go.
     pub(super) survey: Option<(u64, async_mpsc::Sender<(NodeId, SurveyReport)>)>,
     member_log: MemberLog,
+    vm_generation: Option<VmGeneration>,
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
     pending_waits: HashMap<WaitId, WaitCallback>,
@@ -92,6 +95,7 @@ impl Driver {
             log_write_time: None,
             survey: None,
             member_log: MemberLog::default(),
+            vm_generation: open_vm_generation(),
             pending_writes: HashMap::new(),
             next_write_id: 0,
             pending_waits: HashMap::new(),
@@ -115,6 +119,11 @@ impl Driver {
                 command(&mut self);
             }
             self.advance_time = self.get_time();
+            if let Some(device) = &self.vm_generation
+                && self.node.observe_vm_generation(self.advance_time, device.read_generation(), draw_system_seed)
+            {
+                self.transport.renew_id();
+            }
             let deadline = self.node.advance(self.advance_time, &mut self.transport);
             self.transport.flush();
             // Queries come after the events, so that a page of rows and its position in the feed agree.

@@ -26,6 +26,7 @@ mod table_location;
 mod tasks;
 mod trace;
 mod views;
+mod vm_generation;
 pub(crate) mod watchdog;
 
 use std::collections::BTreeMap;

@@ -67,7 +67,11 @@ impl Checker for StopChecker {
         }
         let seen = self.0.entry((observer, owner)).or_default();
         seen.keys.resize(history.keys.len(), SeenKey::default());
-        seen.boot.take_if(|(_, generation)| *generation != view.generation && history.is_forked());
+        // A revert may have abandoned a boot that followed its snapshot.
+        let periods = history.collision_periods.iter().chain(&history.restored_periods);
+        let is_kept = |boot: &Boot| !periods.clone().any(|period| period.contains(&boot.time));
+        seen.boot
+            .take_if(|(boot, generation)| !is_kept(boot) || (*generation != view.generation && history.is_forked()));
         for (key, seen_key) in seen.keys.iter_mut().enumerate().filter(|_| view.is_readable) {
             // A row that is absent after a restart may be one that the owner's disk lost, and not a deleted one.
             let may_forget =
@@ -83,8 +87,6 @@ impl Checker for StopChecker {
             // The boots of two hosts have no order, and either host can keep the name.
             if let Some((revision, _)) = seen_key.row.filter(|_| !history.has_clone) {
                 let first_boot = history.iter_writes(key, revision).next().map(|write| write.origin.boot);
-                // A revert may have abandoned a boot that followed its snapshot.
-                let is_kept = |boot: &Boot| !history.collision_periods.iter().any(|period| period.contains(&boot.time));
                 let boots = first_boot.filter(is_kept).into_iter().chain(seen.boot.map(|(boot, _)| boot));
                 seen.boot = boots.max_by_key(|boot| boot.time).map(|boot| (boot, view.generation));
             }
@@ -119,7 +121,12 @@ impl Checker for StopChecker {
         let host = history.writes[write].origin.host;
         let seen = self.0.entry((host, owner)).or_default();
         seen.keys.resize(history.keys.len(), SeenKey::default());
+        // A repeat takes no version on a host that cannot know of its running copy.
+        let has_copy = history.has_clone && history.has_restore();
         for &(key, revision) in &history.writes[write].changes {
+            if has_copy && history.is_repeated(key, revision) {
+                continue;
+            }
             seen.keys[key].add_revision(history, key, revision, evidence.get_view(host, owner).generation);
         }
         Ok(())

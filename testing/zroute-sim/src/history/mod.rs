@@ -135,6 +135,8 @@ pub(crate) struct OwnerHistory {
     /// For each restore of a memory snapshot, the period from the snapshot until the fleet next converged. Two writes
     /// of such a period can have the same version, which nobody can notice before their holders meet.
     pub(crate) collision_periods: Vec<Range<Time>>,
+    /// The period from each restored snapshot of this name to its restore.
+    pub(crate) restored_periods: Vec<Range<Time>>,
     /// When a host of this name last started without its table.
     pub(crate) table_loss_time: Time,
     /// Whether such a start has had no contacts file, or a copy of one.
@@ -222,7 +224,9 @@ impl OwnerHistory {
 
     /// Returns whether a stop or a delete after `revision` of `key` may have taken effect, and been lost with a disk.
     pub(crate) fn has_lost_stop(&self, key: Key, revision: usize) -> bool {
-        let mut later = self.keys[key].revisions.iter().enumerate().skip(revision + 1);
+        // After a restore, the other run's stop can be concurrent without being later.
+        let may_follow = |index| index > revision || (self.has_restore() && !self.must_precede(key, index, revision));
+        let mut later = self.keys[key].revisions.iter().enumerate().filter(|(index, _)| may_follow(*index));
         later.any(|(index, later)| !later.is_running() && !later.writes.is_empty() && self.may_be_lost(key, index))
     }
 
@@ -230,6 +234,10 @@ impl OwnerHistory {
     pub(crate) fn may_be_hidden(&self, key: Key, revision: usize) -> bool {
         let mut writes = self.iter_writes(key, revision);
         self.is_forked() && writes.any(|write| Some(write.origin.history_start) <= self.removal_time)
+    }
+
+    pub(crate) fn has_restore(&self) -> bool {
+        !self.restored_periods.is_empty()
     }
 
     /// Whether the fleet has not converged since the last restore of a memory snapshot.

@@ -110,7 +110,10 @@ impl OwnerHistory {
 
     /// Whether the repair of a collision may have replaced `revision` of `key`.
     pub(crate) fn may_have_collided(&self, key: Key, revision: usize) -> bool {
-        self.iter_writes(key, revision).all(|write| self.has_collision_after(key, write.origin.time))
+        let mut answered_writes =
+            self.iter_writes(key, revision).filter(|write| write.outcome != WriteOutcome::Pending);
+        !self.collision_periods.is_empty()
+            && answered_writes.all(|write| self.has_collision_after(key, write.origin.time))
     }
 
     /// Whether `key` has been written in a collision period that ends after `time`.

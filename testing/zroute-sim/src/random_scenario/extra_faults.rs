@@ -93,6 +93,7 @@ impl RandomScenario {
             }
         }
         self.add_spare_host();
+        self.options.has_vm_generation = self.random.random();
         self.random = scenario_random;
     }
 

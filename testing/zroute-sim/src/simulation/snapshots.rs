@@ -54,9 +54,12 @@ impl Simulation {
         // The snapshot is an older copy of every name's rows, and may hold writes that their owners have lost since.
         self.checkers.iter_mut().for_each(|checker| checker.forget_views(&|observer, _| observer == destination));
         let history = &mut evidence.owners[owner];
+        history.restored_periods.push(snapshot.time..now);
         history.has_clone |= source != destination;
         history.record_disk_loss(&evidence.knowledge.hosts[destination].disk.saved_writes);
-        history.collision_periods.push(snapshot.time..Time::MAX);
+        if !self.options.has_vm_generation {
+            history.collision_periods.push(snapshot.time..Time::MAX);
+        }
         Ok(())
     }
 }

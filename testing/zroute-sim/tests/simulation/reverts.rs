@@ -1,9 +1,11 @@
 //! A virtual machine returns to a snapshot of its memory, and assigns versions a second time.
 
-use zroute_sim::{Action, ClientWrite, FleetOptions, HostIndex, Simulation, Topology};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 use zroute_table::State;
 
-use crate::support::{INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, run_scenario, seconds};
+use crate::support::{
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, run_configured_scenario, run_scenario, seconds,
+};
 
 const OWNER: HostIndex = 1;
 
@@ -33,7 +35,7 @@ fn stop_under_the_version_of_an_abandoned_start_takes_effect() -> TestResult {
         revert_write(simulation, ClientWrite::set_state([2], State::Running))?;
         simulation.stop_instance(OWNER, 0)?;
         simulation.run_until_converged()?;
-        assert_rows(simulation, OWNER, [&[1], &[2], &[0]]);
+        assert_rows(simulation, OWNER, [&[1, 2], &[], &[0]]);
         Ok(())
     })
 }
@@ -88,5 +90,206 @@ fn writes_after_a_revert_are_kept_if_both_histories_end_at_the_same_version() ->
             assert_rows(simulation, OWNER, [&[1], &[], &[0, 4]]);
             Ok(())
         })
+    })
+}
+
+fn run_with_vm_generation(scenario: impl Fn(&mut Simulation) -> TestResult) -> TestResult {
+    run_configured_scenario(THREE_REGIONS, 4, |options| options.has_vm_generation = true, scenario)
+}
+
+/// Runs `scenario` on hosts that learn of a restore from their hypervisor, and on hosts that do not.
+fn run_on_both_kinds_of_host(scenario: impl Fn(&mut Simulation) -> TestResult) -> TestResult {
+    run_with_vm_generation(&scenario)?;
+    run_scenario(THREE_REGIONS, scenario)
+}
+
+#[test]
+fn reported_revert_keeps_the_writes_of_both_runs() -> TestResult {
+    run_with_vm_generation(|simulation| {
+        revert_write(simulation, ClientWrite::set_state([2, 3], State::Running))?;
+        simulation
+            .commit_write(OWNER, ClientWrite::Changes(vec![(4, Some(State::Running)), (3, Some(State::Stopped))]))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[0, 1, 2, 4], &[3], &[]]);
+        Ok(())
+    })
+}
+
+#[test]
+fn reported_revert_masks_the_routes_of_the_snapshot_at_once() -> TestResult {
+    run_with_vm_generation(|simulation| {
+        simulation.apply_action(Action::SnapshotHost(8))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.isolate_hosts(0, &[8])?;
+        simulation.apply_action(Action::RestoreSnapshot(8, 8))?;
+        simulation.run_for(seconds(0.3))?;
+        assert!(simulation.get_routed_keys(8, OWNER).is_empty());
+        simulation.heal_paths(0)?;
+        assert_rows(simulation, OWNER, [&[1], &[], &[0]]);
+        Ok(())
+    })
+}
+
+#[test]
+fn reported_revert_ends_the_writer_that_a_restart_would_continue() -> TestResult {
+    run_with_vm_generation(|simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.isolate_hosts(0, &[OWNER, 0])?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::Pause(0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.apply_action(Action::KeepTable(OWNER))?;
+        simulation.restart_agent(OWNER, DiskState::Current)?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER))?;
+        simulation.start_instance(OWNER, 3)?;
+        simulation.apply_action(Action::Resume(0))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[0, 1, 2, 3], &[], &[]]);
+        Ok(())
+    })
+}
+
+#[test]
+fn revert_without_a_later_write_recovers_the_abandoned_writes_unchanged() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        let changes = vec![(0, Some(State::Running)), (1, None), (2, Some(State::Running))];
+        revert_write(simulation, ClientWrite::Changes(changes))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[0, 2], &[], &[]]);
+        Ok(())
+    })
+}
+
+#[test]
+fn drain_just_after_a_revert_outlasts_an_abandoned_undrain() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(false))?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[]));
+        Ok(())
+    })
+}
+
+#[test]
+fn drain_of_the_snapshot_yields_to_the_abandoned_undrain() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.run_for(seconds(2.0))?;
+        revert_write(simulation, ClientWrite::Drain(false))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS));
+        Ok(())
+    })
+}
+
+/// The peers miss the abandoned version that the delete reuses, and have a higher one of its key.
+#[test]
+fn delete_after_a_revert_unroutes_a_higher_version_of_the_abandoned_run() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.commit_write(OWNER, ClientWrite::set_state(10..40, State::Starting))?;
+        simulation.run_for(seconds(0.01))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.start_instance(OWNER, 0)?;
+        simulation.run_for(seconds(0.002))?;
+        simulation.isolate_hosts(0, &[OWNER])?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.run_for(seconds(3.0))?;
+        simulation.heal_paths(0)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        Ok(())
+    })
+}
+
+#[test]
+fn write_after_a_revert_is_not_superseded_by_a_boot_of_the_abandoned_run() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.stop_instance(OWNER, 1)?;
+        simulation.apply_action(Action::Reboot(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(2, None)]))?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(0, OWNER), [0, 1, 2]);
+        Ok(())
+    })
+}
+
+#[test]
+fn peer_stops_waiting_for_an_abandoned_write_that_did_not_fit() -> TestResult {
+    for has_vm_generation in [true, false] {
+        run_configured_scenario(
+            &[("hkg", 1), ("mad", 1)],
+            4,
+            |options| options.has_vm_generation = has_vm_generation,
+            |simulation| {
+                simulation.apply_action(Action::SnapshotHost(OWNER))?;
+                simulation.apply_action(Action::SetTableFull(0, true))?;
+                simulation.commit_write(OWNER, ClientWrite::set_state(10..1500, State::Running))?;
+                simulation.run_for(seconds(2.0))?;
+                simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+                simulation.run_for(seconds(8.0))?;
+                simulation.apply_action(Action::SetTableFull(0, false))?;
+                simulation.run_until_converged()?;
+                assert_rows(simulation, OWNER, [&INITIAL_KEYS, &[], &[]]);
+                Ok(())
+            },
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reported_copy_exits_if_only_the_original_can_reach_it() -> TestResult {
+    const COPY: HostIndex = 2;
+    let mut run_count = 0;
+    for seed in 0..8 {
+        let options = FleetOptions { has_vm_generation: true, ..FleetOptions::new(seed, Topology::new(&[("waw", 3)])) };
+        let simulation = &mut Simulation::new(&options);
+        let copy_address = simulation.get_config_mut(COPY).advertise_address;
+        if !simulation.get_config_mut(0).seeds.contains(&copy_address) {
+            continue;
+        }
+        run_count += 1;
+        simulation.form_fleet(&[0, 1])?;
+        simulation.apply_action(Action::SnapshotHost(0))?;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.apply_action(Action::RestoreSnapshot(0, COPY))?;
+        simulation.apply_action(Action::ChangeAddress(1))?;
+        simulation.restart_agent(1, DiskState::Current)?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.wait_until(seconds(20.0), |simulation| !simulation.get_fence_messages().is_empty())?;
+    }
+    assert!(run_count > 0, "no original has the copy's address as a seed");
+    Ok(())
+}
+
+#[test]
+fn repeated_delete_after_a_revert_unroutes_the_row_of_the_abandoned_run() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| {
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.run_for(seconds(2.0))?;
+        revert_write(simulation, ClientWrite::set_state([0], State::Running))?;
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        Ok(())
     })
 }

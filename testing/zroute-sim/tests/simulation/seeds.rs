@@ -61,19 +61,3 @@ fn scale_results_do_not_depend_on_the_number_of_threads() {
     };
     assert_eq!(measure(1), measure(3));
 }
-
-/// K604.
-#[test]
-#[should_panic(expected = "HealthyRoutes")]
-fn drain_just_after_a_revert_outlasts_the_abandoned_undrain() {
-    run_seed(5_032_553, false).unwrap_or_else(|violation| panic!("{violation}"));
-}
-
-/// K604. If a change of the protocol makes both seeds pass, look for others with `--extra-faults revert`.
-#[test]
-#[should_panic(expected = "violated")]
-fn reverted_hosts_give_no_wrong_answer_beside_a_reboot() {
-    for seed in [5_001_013, 5_039_097] {
-        run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
-}

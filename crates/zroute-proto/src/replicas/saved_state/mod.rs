@@ -34,7 +34,7 @@ pub(crate) const FORMAT_VERSION: u8 = 3;
 /// The sizes to which a [`SavedOwner`] and a [`NodeState`] are padded, so that a later one fits in their space on a full
 /// file system.
 pub(crate) const PADDED_OWNER_BYTES: usize = 64;
-pub(crate) const PADDED_NODE_BYTES: usize = 168;
+pub(crate) const PADDED_NODE_BYTES: usize = 178;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -43,6 +43,8 @@ const RUN_TIME_INTERVAL: Duration = millis(1000);
 pub(crate) struct TableWriters {
     /// It is random, and 0 until the first process has chosen it.
     pub table_id: u64,
+    /// The last value of [`crate::Node::observe_vm_generation`].
+    pub vm_generation: u64,
     /// The dots of the last few writers, committed or not, in the order of their creation.
     pub assigned: Vec<DotRange>,
     /// The start of the first writer since the last merge of unseen dots. No other history has superseded its changes.
