@@ -30,3 +30,4 @@
 | `outdated_removal_reverts_drain_of_restored_server.py`, `restart_after_unsaved_verdicts_drops_the_lost_rows.py` | Their setups expect a backup's row to be routed during a cut | Each writes the row first. Same assertions |
 | `verdict_beside_lost_deletes_unroutes_healthy_row.py` | An empty disk, whose inherited row is no longer checked | A snapshot of the disk. Same assertion |
 | The simulator's checker of durability | An owner keeps each revision that it has shown | Except one that a removal may hide, as at its first table. A replacement beside a lagging peer is now fresh before the removal arrives |
+| `writer_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives`, now `change_of_...` | A writer's record hides the owner | The record alone does not, and its first change does. A copy of a live server announces a record too (K11) |

@@ -37,3 +37,9 @@ To remove the rest, peers would have to ignore another boot's record and epoch u
 **Tests.** `clone_whose_only_seed_has_just_restarted_changes_no_route`,
 `clone_that_advertises_the_address_of_the_original_changes_no_route`, and `copied_configuration_unroutes_original_server.py`,
 also with `--same-boot`.
+
+**In 0.4.0.** [The live boot](../../design/live-boot.md) ended the case of one copy. It returned for 160 ms once a new data directory announced its writer without a write, since peers took any
+writer of another boot for a reboot. Only a change counts now.
+
+Eight copies remain open. In 12 runs at a load average of about 50, ten ended in 2.2 to 6.7 s without a lost route. Two took 8.8 and 14.5 s, with stale and empty answers.
+Not tried: keep the live boot for as long as heartbeats name it, in place of the 1 s in which the original must outbid all copies.

@@ -6,7 +6,7 @@
 anti-entropy brought the link record. The observer listed them as of another boot, and kept routing the rows of the ended one, which breaks P6.
 The rule that an outdated record routes nothing applied only to unconfirmed owners. Any loss of the record has the same effect, so it needs no revert.
 
-**Fix.** A writer of another boot that follows all others, and that the link record lacks, ends the confirmation. The owner is hidden until a process of the live boot answers.
-A late writer of an ended clone therefore hides the original for one round trip.
+**Fix.** A change by a writer of another boot that follows all others, and that the link record lacks, ends the confirmation. The owner is hidden until a process of the live boot answers.
+A late change of an ended clone therefore hides the original for one round trip.
 
-**Test.** `writer_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives`. A script of the seed's actions passed without the fix on 24 seeds, and was dropped.
+**Test.** `change_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives`. A script of the seed's actions passed without the fix on 24 seeds, and was dropped.

@@ -26,3 +26,6 @@ It then holds a change that it cannot order, so a fresh answer could be wrong.
 **Tests.** `tests/faults/recovery/restart_after_missed_epoch_masks_healthy_owner.py` fails without the fix. The unit tests are
 `transaction_of_a_missed_epoch_is_applied_only_if_that_is_in_the_chain_of_a_successor` and `chain_of_own_epochs_ends_with_any_version_of_another_history`.
 `owner_stays_routable_while_its_epoch_query_has_no_answer` is expected to fail.
+
+**In 0.4.0.** The missing proof is the writer's record, and no design avoids the mask. A peer that holds a transaction of an unknown writer, and gets no answer, cannot tell whether that writer follows
+the large write or has started from a backup without it. In the second case the transaction's rows may be conflicts, so a fresh route could be wrong. The test above went with the epochs.

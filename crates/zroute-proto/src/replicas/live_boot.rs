@@ -10,6 +10,8 @@ use zroute_table::OwnerIndex;
 use super::ReplicaStore;
 use super::owner_state::{Confirmation, OwnerState};
 use crate::environment::Environment;
+use crate::identity::dots::DotSet;
+use crate::identity::lineage::WriterRecord;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::LinkRecord;
 
@@ -23,6 +25,12 @@ pub(super) struct PendingBoot {
     due_at: Time,
     /// The peer that has passed the record on counts its process as dead.
     is_reported_dead: bool,
+}
+
+/// Returns whether `dots` has a change by `writer`. Its record alone shows no reboot, since a copy of a live server
+/// announces one too.
+fn has_change(writer: &WriterRecord, dots: &DotSet) -> bool {
+    dots.get_writer_end(writer.id) > writer.start + 1
 }
 
 impl OwnerState {
@@ -49,8 +57,9 @@ impl OwnerState {
     fn is_successor(&self, pending: &PendingBoot) -> bool {
         let lineage = self.replica.history.get_lineage();
         // After the loss of a disk, the new boot's writer is concurrent with the last one.
+        let mut leaves = lineage.iter_leaves().filter_map(|id| lineage.find_record(id));
         let has_written =
-            lineage.iter_leaves().filter_map(|id| lineage.find_record(id)).any(|leaf| leaf.boot_id == pending.boot_id);
+            leaves.any(|leaf| leaf.boot_id == pending.boot_id && has_change(leaf, self.replica.get_seen()));
         !pending.is_reported_dead
             && (has_written || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
     }
@@ -74,14 +83,15 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Liveness, due_at);
     }
 
-    /// Hides a confirmed owner if a writer that has just been added shows a reboot whose link record has not arrived.
-    pub(super) fn observe_new_writers(&mut self, env: &mut Environment, index: OwnerIndex) {
+    /// Hides a confirmed owner if the changes with `dots` show a reboot whose link record has not arrived.
+    pub(super) fn detect_reboot(&mut self, env: &mut Environment, index: OwnerIndex, dots: &DotSet) {
         self.follow_pending_boot(env, index);
         let member = &self.members[index];
         let (history, lineage) = (&member.replica.history, member.replica.history.get_lineage());
         if index != env.own_index
             && member.confirmation == Confirmation::Confirmed
             && lineage.is_after_all_others(lineage.get_last_writer())
+            && lineage.find_record(lineage.get_last_writer()).is_some_and(|last| has_change(last, dots))
             && member.is_record_outdated(history.get_live_boot_id())
         {
             self.require_confirmation(env, index, env.now);
@@ -117,7 +127,7 @@ mod tests {
     use crate::identity::lineage::WriterRecord;
 
     #[test]
-    fn writer_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives() {
+    fn change_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives() {
         for (boot_id, expected) in [(BOOT_ID, OwnerVisibility::Routable), (BOOT_ID + 1, OwnerVisibility::Hidden)] {
             let mut fixture = Fixture::new();
             let index = fixture.add_peer();
@@ -127,6 +137,9 @@ mod tests {
             let (id, parent, added) = (WriterId(8), Some(WRITER), create_coverage(0));
             let record = WriterRecord { id, start: 2000, boot_id, parent, added, ..create_writer_record() };
             replicas.add_writers(env, index, &[record]);
+            replicas.detect_reboot(env, index, &id.get_dots(2000..2001).into());
+            assert_eq!(replicas[index].visibility.routes, OwnerVisibility::Routable);
+            replicas.detect_reboot(env, index, &id.get_dots(2001..2002).into());
             let visibility = replicas[index].visibility;
             assert_eq!((visibility.routes, visibility.may_lack_rows), (expected, boot_id != BOOT_ID));
         }

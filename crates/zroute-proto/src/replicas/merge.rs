@@ -234,9 +234,12 @@ impl ReplicaStore {
         {
             return false;
         }
-        if member.replica.history.insert_writers(&snapshot.history) {
+        let has_new_writers = member.replica.history.insert_writers(&snapshot.history);
+        if has_new_writers {
             self.commit_rows(env, index);
-            self.observe_new_writers(env, index);
+        }
+        self.detect_reboot(env, index, &snapshot.seen);
+        if has_new_writers {
             self.publish_history(env, index);
             self.release_held_transactions(env, index);
             self.update_visibility(env, index);

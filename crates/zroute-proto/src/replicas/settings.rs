@@ -137,7 +137,6 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         if member.accepts_rows() && member.replica.history.insert_records(records) {
             self.commit_rows(env, index);
-            self.observe_new_writers(env, index);
             self.publish_new_dots(env, index);
             self.request_missing_dots(index);
         }
