@@ -37,6 +37,7 @@ Each excuse was compared with docs/guarantees.md of 0.4.0. This replaces W1, W6 
 | Empty answers, health | A probe or its verdict may be lost with the owner's disk and table | Narrowed in the same way |
 | Empty answers | A marked NXDOMAIN | Kept as K69 |
 | P1, P2, own writes, reboots | None: a conflict would have been a violation | New, since conflicts are documented. An unrouted row may show either history if a node with a table was out of reach during the start, and the row was last written before that node's return. Its version must not fall. Gap: listings do not name the verdict, so the audit does not require a conflict |
+| Flaps, empty answers, reboots | None | New, with the documented rule that a start without its table routes no earlier row while it cannot ask a member (after a disk loss) or a majority (on its own disk). It needs such a silence during the start, and ends with it or with the next write of the row |
 | Answers, availability | None: a stop with its previous metadata was a wrong answer, and its reply an error | New, since docs/api.md documents it. The metadata must be shorter, and the owner's table full during the write. Seed 3 with `full-tmpfs` failed on it |
 | P3, P4, availability | W2 to W5 | Unchanged. They do not depend on identity |
 

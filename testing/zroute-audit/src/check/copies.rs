@@ -82,6 +82,24 @@ impl Run<'_> {
         })
     }
 
+    /// Lists the periods in which `owner` routes no row from before the period, because it has lost its table without a reboot
+    /// and cannot ask enough members: all after the loss of its disk, and otherwise a majority.
+    pub(super) fn list_unverified_periods(&self, owner: u16) -> impl Iterator<Item = (Time, Time)> {
+        let timeline = self.timeline.get_node(owner);
+        let first_ready_time = timeline.find_ready_time(0);
+        let losses = timeline.table_losses.iter().copied();
+        losses.filter(move |loss| *loss > first_ready_time && !timeline.reboots.contains(loss)).filter_map(
+            move |loss| {
+                let peers = self.list_nodes().filter(|&node| node != owner);
+                let mut times = Vec::from_iter(peers.map(|node| self.find_merge_time(owner, loss, (node, loss - 1))));
+                times.sort_unstable();
+                let required_count =
+                    if timeline.copy_losses.contains(&loss) { times.len() } else { times.len().div_ceil(2) };
+                Some((loss, times[required_count - 1])).filter(|(_, end)| *end > timeline.find_ready_time(loss))
+            },
+        )
+    }
+
     /// Returns whether two histories may disagree on the row at `time`: its owner became ready while a node that had
     /// kept its table was out of reach, one history has written the row, and nobody has written it since they met.
     pub(super) fn may_conflict(&self, key: RowKey, time: Time) -> bool {

@@ -66,7 +66,10 @@ fn check_routability(run: &Run, report: &mut Report, key: RowKey, row: &ListedRo
     if run.model.get_state(key, row.stamp) == Some(State::Running) && row.is_routable == is_before_reboot {
         let expected = if is_before_reboot { "unroutable since its host's reboot" } else { "routable" };
         let description = format!("the owner lists {} as {row:?}; expected {expected}", run.format_row(key));
-        let is_conflict = !row.is_routable && run.may_conflict(key, start);
+        let is_unverified = run
+            .list_unverified_periods(key.owner)
+            .any(|(since, until)| write.sent < since && (since..until).contains(&start));
+        let is_conflict = !row.is_routable && (is_unverified || run.may_conflict(key, start));
         report.add_finding(Severity::select(is_conflict), Promise::Reboots, end, description);
     }
 }

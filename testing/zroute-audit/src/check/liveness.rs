@@ -121,6 +121,7 @@ fn is_route_loss_explained(run: &Run, node: u16, owner: u16, previous_poll: Time
                 && start <= timeline.find_probe_write(loss)
                 && observer.has_lost_table(loss - RECOVERY_TIME, time)
         })
+        || run.list_unverified_periods(owner).any(|(loss, _)| loss <= time && start <= timeline.find_probe_write(loss))
         || run.timeline.is_separated(node, owner, start, time)
         || (node != owner && is_mask_explained(run, node, owner, previous_poll, time))
 }

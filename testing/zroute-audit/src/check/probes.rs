@@ -85,6 +85,7 @@ fn find_absences(run: &Run, (probe, owner, node): (Probe, u16, u16)) -> Interval
     // A row is lost with the owner's copies only for a node that has lost its own.
     let is_shared = |&loss: &Time| observer.has_lost_table(loss - RECOVERY_TIME, timeline.find_probe_write(loss));
     let resets = timeline.reboots.iter().copied().chain(run.list_total_losses(owner).filter(is_shared)).chain([0]);
+    let resets = resets.chain(run.list_unverified_periods(owner).map(|(start, _)| start));
     let cuts = run.timeline.cuts.iter().filter(|cut| cut.separates(node, owner) && cut.isolated_node != Some(node));
     let failures = timeline.instance_failures.iter().filter(|_| probe != Probe::Plain);
     let delay = RECOVERY_TIME + if probe == Probe::Plain { 0 } else { HEALTH_RECOVERY_TIME };

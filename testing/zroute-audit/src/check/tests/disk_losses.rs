@@ -60,6 +60,24 @@ fn lost_route_during_a_short_restart_with_an_empty_disk_is_a_flap() {
 }
 
 #[test]
+fn dead_member_suspends_the_earlier_rows_only_after_the_loss_of_a_disk() {
+    for (disk, is_documented) in [(Disk::Old, true), (Disk::Current, false)] {
+        let mut scenario = Scenario::new(false);
+        let row = ListedRow { index: scenario.key.index, stamp: scenario.write(30.0, RUNNING), is_routable: false };
+        scenario.restart(3, 49.0, 52.5, Disk::Current);
+        scenario.restart(OWNER, 50.0, 51.0, disk);
+        scenario.add(OWNER, 52.0, Event::OwnRows { start: 52 * SECOND, rows: vec![row] });
+        scenario.add(OWNER, 52.1, Event::LivenessRowWritten);
+        drop_route(&mut scenario, 51.8);
+        if is_documented {
+            scenario.assert_findings(&[], &[Promise::Reboots]);
+        } else {
+            scenario.assert_findings(&[Promise::NoFlaps, Promise::Reboots], &[]);
+        }
+    }
+}
+
+#[test]
 fn slow_start_explains_only_the_staleness_of_its_own_table() {
     let mut scenario = Scenario::new(false);
     scenario.add(OWNER, 50.0, Event::Killed);
