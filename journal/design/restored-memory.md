@@ -59,3 +59,31 @@ Wrong guesses:
 | 7008658, 7016930, 7021638, 7053476 | A copy and its original take each other for themselves, and the only other server has moved. A reported copy now takes a new incarnation and transport id. **Open** without the device |
 | 5001013 | An owner is reverted to an earlier boot. Until its link record arrives, a peer hides its rows in a complete table. **Open** |
 | 7000272, 7060375 | A write misses a node while two copies of it run. Not traced further. **Open** |
+
+## Results
+
+`--extra-faults revert,running-copy run --first-seed 9200000 --seeds 5000 --max-hosts 7` runs 2,643 seeds, which guided no fix. The later runs also have K710 to K714 and changed checkers.
+
+| Build | Failed | Seeds |
+| --- | --- | --- |
+| cf1d9e40 | 7 | |
+| Without the counter | 3 | 9202119 and 9204579 (healthy routes, as before), and 9204397 |
+| With it, and without the checkers' exemptions for collisions | 3 | 9203343, 9201534 and 9204397 |
+
+These counts are too small to prove a lower rate.
+
+- 9204397: an owner drops an acknowledged row when a cut heals, after a removal, two restores and a copy. The cause was not found. It passes on cf1d9e40.
+- 9203343: a start from a backup shows older rows than its table had. The likely cause is that the backup is of an abandoned run, whose clock is later, so the table counts as outdated.
+- 9201534: two nodes show different versions of one conflict. Not traced.
+- 9102758: a node routes to a server 15 s after its death, after a neighbor was restored twice. The neighbor probably passes on the heartbeats of its snapshot.
+
+With the fixes disabled, seven tests of `reverts.rs` fail. `delete_after_a_revert_unroutes_*` and `write_after_a_revert_is_not_superseded_*` do not, so only seeds 9002213 and 7042652
+showed those two fixes. 9000561 has no scripted test. No guest with a VMClock device was run: the mapping is tested on a regular file.
+
+## K603
+
+It is open, and nothing was built. A verdict replaces its row, so a merge drops the client's write in both histories. Nobody can then tell whether the other history's forgotten deletes had ended it.
+Ignoring the verdict's own dot would route a deleted row. Dropping the verdict would lower the version of a key that is written again.
+
+Next to try: a last reply also names the writes that its verdicts repeat. A replica that finds a write seen and not held adds it to a replicated set of ended writes, and only verdicts on those are
+conflicts, or unlisted. That set must reach the table's journal and the log, since its loss would route a deleted row.
