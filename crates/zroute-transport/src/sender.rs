@@ -201,7 +201,7 @@ impl Sender {
     fn release_retransmissions(&mut self, now: Instant, copy_count: usize, progress: &mut Progress) -> usize {
         let class = self.congestion.get_dominant_class(now);
         let byte_count = match self.congestion.request_burst(now, class) {
-            _ if self.lost_bytes <= MAX_UNPACED_LOST_BYTES => self.lost_bytes,
+            _ if self.lost_bytes <= MAX_UNPACED_LOST_BYTES && !self.congestion.is_policed() => self.lost_bytes,
             Ok(burst_packets) => self.lost_bytes.min(burst_packets * PACKET_PAYLOAD_BYTES),
             Err(time) => {
                 progress.schedule(time);

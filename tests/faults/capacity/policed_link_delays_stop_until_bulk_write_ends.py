@@ -6,7 +6,7 @@ Expected: each stop ends its fresh routes within 5 s.
 --control leaves out the bulk write.
 """
 
-# case: open timed K102
+# case: fixed timed K102
 
 import os
 import sys

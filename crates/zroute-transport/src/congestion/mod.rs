@@ -5,6 +5,7 @@
 
 mod feedback;
 mod path;
+mod policer;
 mod rate;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use feedback::{Feedback, FeedbackFactory, FeedbackHandle};
 use path::PathEstimator;
+use policer::{POLICED_BURST_SECONDS, PolicerLimit};
 use rate::{BULK, LOCAL, Profile, RateController, SYNC};
 use window::LocalWindow;
 
@@ -110,6 +112,7 @@ pub(crate) struct CongestionController {
     path: PathEstimator,
     pacers: [Pacer; 2],
     local_window: LocalWindow,
+    policer: PolicerLimit,
     in_flight_bytes: usize,
     last_congestion: Option<Instant>,
     sender_counts: SenderCounts,
@@ -122,6 +125,7 @@ impl CongestionController {
             path: PathEstimator::new(now, handshake_rtt),
             pacers: [Pacer::new(now, &BULK), Pacer::new(now, &SYNC)],
             local_window: LocalWindow::new(now),
+            policer: PolicerLimit::default(),
             in_flight_bytes: 0,
             last_congestion: None,
             sender_counts: SenderCounts { bulk: 1, sync: 1, local_bulk: 1 },
@@ -136,6 +140,11 @@ impl CongestionController {
     /// Returns whether recent loss was random: there has been no long queue and no burst of loss.
     pub(crate) fn is_loss_random(&self, now: Instant) -> bool {
         !is_recent(now, self.last_congestion)
+    }
+
+    /// Returns whether a policer on the path limits the rate.
+    pub(crate) fn is_policed(&self) -> bool {
+        self.policer.get_rate().is_some()
     }
 
     pub(crate) fn set_sender_counts(&mut self, counts: SenderCounts) {
@@ -153,6 +162,12 @@ impl CongestionController {
         }
         if feedback.lost_bytes > MAX_RANDOM_LOSS_BYTES || measurement.is_some_and(|value| BULK.is_congested(&value)) {
             self.last_congestion = Some(now);
+        }
+        self.policer.expire(now);
+        if let Some(loss) = self.path.take_new_loss() {
+            let class = self.get_dominant_class(now);
+            let is_lowest = self.pacers[class as usize].controller.is_at_min_rate();
+            self.policer.handle_loss(now, loss, self.get_rate(class), is_lowest);
         }
         let Some(measurement) = measurement else { return };
         for pacer in self.pacers.iter_mut().filter(|pacer| pacer.is_active(now)) {
@@ -209,7 +224,8 @@ impl CongestionController {
             (pacer.is_rate_limited, pacer.is_waiting, pacer.last_wait) = (true, true, now);
             return Err(pacer.next_send);
         }
-        let seconds = BURST_SECONDS.max((now - pacer.get_credit_start(now)).as_secs_f64());
+        let min_seconds = if self.policer.get_rate().is_some() { POLICED_BURST_SECONDS } else { BURST_SECONDS };
+        let seconds = min_seconds.max((now - pacer.get_credit_start(now)).as_secs_f64());
         let window_bytes = if self.is_local() { self.local_window.get_bytes() } else { usize::MAX };
         let byte_count = ((self.get_rate(class) * seconds) as usize).min(window_bytes / 2);
         Ok((byte_count / PACKET_PAYLOAD_BYTES).clamp(1, MAX_BURST_PACKETS))
@@ -234,6 +250,7 @@ impl CongestionController {
 
     fn get_rate(&self, class: Class) -> f64 {
         let controller = &self.pacers[class as usize].controller;
-        controller.rate / if controller.profile == &SYNC { self.sender_counts.sync as f64 } else { 1.0 }
+        let rate = controller.rate / if controller.profile == &SYNC { self.sender_counts.sync as f64 } else { 1.0 };
+        self.policer.get_rate().map_or(rate, |limit| rate.min(limit))
     }
 }

@@ -39,6 +39,7 @@ pub(super) struct PathEstimator {
     acknowledged_bytes: u64,
     lost_bytes: u64,
     loss: f64,
+    has_new_loss: bool,
 }
 
 impl PathEstimator {
@@ -52,11 +53,17 @@ impl PathEstimator {
             acknowledged_bytes: 0,
             lost_bytes: 0,
             loss: 0.0,
+            has_new_loss: false,
         }
     }
 
     pub(super) fn get_base_rtt(&self) -> Duration {
         self.period_rtts[0].min(self.period_rtts[1])
+    }
+
+    /// Returns the loss sample that has been completed since the last call.
+    pub(super) fn take_new_loss(&mut self) -> Option<f64> {
+        mem::take(&mut self.has_new_loss).then_some(self.loss)
     }
 
     /// Forgets the samples of an earlier transfer.
@@ -76,7 +83,7 @@ impl PathEstimator {
         let total_bytes = self.acknowledged_bytes + self.lost_bytes;
         if total_bytes >= LOSS_SAMPLE_BYTES {
             self.loss = self.lost_bytes as f64 / total_bytes as f64;
-            (self.acknowledged_bytes, self.lost_bytes) = (0, 0);
+            (self.acknowledged_bytes, self.lost_bytes, self.has_new_loss) = (0, 0, true);
         }
 
         let (raw_rtt, sent_at) = feedback.best_sample?;

@@ -93,6 +93,10 @@ impl RateController {
         Self { profile, rate: profile.initial_rate, decrease: None }
     }
 
+    pub(super) fn is_at_min_rate(&self) -> bool {
+        self.rate <= self.profile.min_rate
+    }
+
     /// `is_rate_limited` tells whether the rate, rather than the supply of data or a window, limited the sender.
     pub(super) fn handle_measurement(&mut self, now: Instant, measurement: &Measurement, is_rate_limited: bool) {
         let profile = self.profile;

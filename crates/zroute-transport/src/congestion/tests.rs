@@ -9,6 +9,7 @@ use super::{Class, CongestionController, Feedback, PACKET_PAYLOAD_BYTES};
 const STEP: Duration = Duration::from_micros(500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const RUN_TIME: Duration = Duration::from_millis(4);
+const POLICER_BURST_PACKETS: f64 = 50.0;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Scenario {
@@ -21,6 +22,8 @@ struct Scenario {
     foreign_delay: Duration,
     /// The sender is descheduled for this long after each [`RUN_TIME`].
     stall_time: Duration,
+    /// Packets per second that a policer before the uplink admits, after a burst of [`POLICER_BURST_PACKETS`].
+    policer_rate: f64,
 }
 
 #[derive(Debug, Default)]
@@ -29,6 +32,8 @@ struct Outcome {
     seconds: f64,
     max_queue_delay: Duration,
     dropped_bytes: usize,
+    /// The total time for which the policer would have dropped a hello.
+    policed_time: Duration,
 }
 
 struct Packet {
@@ -72,6 +77,7 @@ impl Scenario {
             loss: 0.0,
             foreign_delay: Duration::ZERO,
             stall_time: Duration::ZERO,
+            policer_rate: f64::INFINITY,
         }
     }
 
@@ -85,6 +91,7 @@ impl Scenario {
         };
         let mut flows: Vec<_> = self.rtts.iter().map(create_flow).collect();
         let (mut now, mut queue_end, mut outcome) = (start, start, Outcome::default());
+        let mut policer_tokens = POLICER_BURST_PACKETS;
         while flows.iter().any(|flow| flow.unsent_packets + flow.in_flight.len() > 0) && now < start + TIMEOUT {
             let sender_count = flows.iter().filter(|flow| flow.unsent_packets > 0).count();
             for (flow, &rtt) in flows.iter_mut().zip(&self.rtts) {
@@ -102,14 +109,18 @@ impl Scenario {
                     flow.controller.record_send(now, self.class, packet_count * PACKET_PAYLOAD_BYTES);
                     flow.unsent_packets -= packet_count;
                     for _ in 0..packet_count {
-                        let is_admitted = self.enqueue_packet(now, &mut queue_end, &mut outcome);
-                        let reported_at = queue_end + rtt + self.foreign_delay;
+                        let has_token = policer_tokens >= 1.0 || self.policer_rate.is_infinite();
+                        policer_tokens -= f64::from(has_token);
+                        let is_admitted = has_token && self.enqueue_packet(now, &mut queue_end, &mut outcome);
+                        let reported_at = queue_end.max(now) + rtt + self.foreign_delay;
                         let is_delivered = is_admitted && random.f64() >= self.loss;
                         flow.in_flight.push_back(Packet { sent_at: now, reported_at, is_delivered });
                     }
                 }
             }
             now += STEP;
+            policer_tokens = POLICER_BURST_PACKETS.min(policer_tokens + self.policer_rate * STEP.as_secs_f64());
+            outcome.policed_time += STEP * u32::from(policer_tokens < 1.0);
             if (now - start).as_micros() % (RUN_TIME + self.stall_time).as_micros() == RUN_TIME.as_micros() {
                 now += self.stall_time;
             }
@@ -206,4 +217,22 @@ fn foreign_delay_does_not_starve_sync() {
     let foreign_delay = Duration::from_millis(20);
     let outcome = Scenario { foreign_delay, ..Scenario::new(Class::Sync, [100], 10_000_000) }.simulate();
     assert!(outcome.seconds < 5.0, "{outcome:?}");
+}
+
+/// The policer needs 10 s for the 3,000 packets.
+#[test]
+fn transfers_through_a_policer_leave_it_open_for_other_packets() {
+    for rtt_millis in [vec![1], vec![1; 3], vec![100; 3]] {
+        let bytes_per_flow = 3000 * PACKET_PAYLOAD_BYTES / rtt_millis.len();
+        let outcome =
+            Scenario { policer_rate: 300.0, ..Scenario::new(Class::Bulk, rtt_millis, bytes_per_flow) }.simulate();
+        println!("{outcome:?}");
+        assert!(outcome.seconds < 14.0 && outcome.policed_time < Duration::from_secs(3), "{outcome:?}");
+    }
+}
+
+#[test]
+fn random_loss_is_not_taken_for_a_policer() {
+    let outcome = Scenario { loss: 0.3, ..Scenario::new(Class::Bulk, [1], 10_000_000) }.simulate();
+    assert!(outcome.seconds < 16.0, "{outcome:?}");
 }
