@@ -15,7 +15,7 @@ behind a small MTU (K38), and for 15.7 s behind a packet policer.
 | That version and a count. A replica counts the live stops that it is sent, and the watermark resets the count | Chosen. It stores nothing, and any doubt ends in a mask |
 
 Replicas count by content, as links do for the priority of stops. Only the owner knows whether a bulk write unroutes a row, so a bulk insert of starting rows masks nobody.
-A new process takes the last possible stop from its table. Taking all its versions instead would mask each owner that restarts during a bulk write.
+A new process takes the last stop from its table. Taking all its versions instead would mask each owner that restarts during a bulk write, so it does that only for versions that the table has not assigned.
 
 ## How it travels
 
@@ -28,8 +28,33 @@ Bytes are computed for each member and batch.
 | Changes since the link's last acknowledgement | About 1 | It needs acknowledgements for each region and packet, and an age is useless after a loss |
 | A tag with every age; the summary once, and on request | 2, and 11 for a change | Chosen. An age never waits, and a tag without its summary starts the timeout too |
 
-A summary can take further fields, such as the owner's head, without a change to this. A missed change goes unnoticed only if the tag has advanced by a multiple of 256 between two
-heartbeats, or a new process has drawn its predecessor's, and the packets with the summary are lost too.
+## What a summary names
+
+The first summaries had only versions. Each row below was a wrong answer on a slow path.
+
+| Defect | Options | Choice |
+| --- | --- | --- |
+| A replica with another history overlooks a stop | The owner's dots: unbounded. Their hash: a replica with more dots never matches. A new writer after each merge: it changes which boot has written last | The last writer, whose record names its base. A hash only while that does not describe the dots |
+| A verdict ahead of a stalled log lies above a gap | A confirmation counted as having all versions below its end, so a stop that the log committed into the gap later was overlooked | The same hash. Confirmations no longer count |
+| A running row gets another address or app | Replicas compare with their own row: one that lacks the previous change miscounts. Treat it as a bulk stop: it masks an owner whose change has overtaken a bulk write | A flag in the transaction's header, for one byte. The table stores the last stop, since no scan of the rows finds such a change |
+| A tag advances by 256 | Two bytes: half as much again for each heartbeat, and still a matter of chance | A tag changes at most every 100 ms, and names a summary for 25 s. The heartbeat waits with it, which adds up to 100 ms to the lag of an owner with frequent stops |
+| A new process draws its predecessor's tag | Processes in the roster's digest: each restart changes the roster. The summary with every age for 25 s: too large at a cold start | A link record of another process invalidates the tag |
+| A namesake's heartbeats keep a dead server's rows fresh | A heartbeat for each process: the roster would change with each restart | The summary names its process and boot. One of another boot is never covered |
+| A successor with an old disk cancels a missing stop | Keep the summary until it is covered: a lost stop masks for ever | Keep it until it is overdue, and then ask the owner |
+
+The simulator gave every revision of a row another address, which would now make all its changes stops. It now does so at every fourth, and its load generators never do.
+The lab's addresses still change with each write, so about four fifths of its changes are now stops, by calculation, against a third before.
+
+## Heads
+
+A head needs one more field: the end of all committed versions, with `dot_hash` computed up to it. `find_complete_end` then tells whether a replica covers it, and the summary already names the process and the boot.
+An owner would be confirmed by the first heartbeat whose proven time is after `valid_from`, whose boot is the live one, and whose head the replica covers. Three things are missing:
+
+- A recovering process already sends summaries, so a head must be absent until it is established.
+- An answer also says which dots the owner has lost. A replica can derive that from the writer's record, but not from a hash, and not before the next writer is announced.
+- The summary would change with every commit, at most ten times a second, and each change costs about 30 bytes on every link. A head as a varint above `stop_end`, beside the tag, would cost less.
+
+The field was not added, since nothing reads it yet.
 
 ## What failed
 
@@ -53,8 +78,7 @@ One run each on real agents, on a loaded machine.
 | Inside a bulk write at 20 kB/s | 4.2 s |
 | An MTU of 1,200 bytes, in one or both directions | Under 5 s |
 
-Behind a policer of 300 packets/s, the slowest of 40 stops, with all runs of a build at the same time. The case stays open.
-The likely cause, not traced, is that the policer delays the heartbeat that reports the stop.
+Behind a policer of 300 packets/s, the slowest of 40 stops, with all runs of a build at the same time. [The cause](../bugs/capacity/k102-packet-policer.md) was in the transport.
 
 | Build | Runs over 5 s | Range |
 | --- | --- | --- |
@@ -72,7 +96,6 @@ Simulated, one run each of `zroute-sim scale --nodes 300 --owners 300 --rank-ord
 
 ## Limits
 
-- A running row that gets another address is no stop.
 - A mask covers all rows of the owner. Sending the stops of a bulk write ahead of it would keep the others fresh, and was not built.
-- A verdict that is published ahead of a stalled log write lies above a gap. A node that gets it neither by flooding nor with a confirmation masks the owner until its next successful write.
-- Summaries name versions without their writers. While an owner has not merged another history of its name, a replica with that history can overlook a missing stop.
+- A new process has its predecessor's tag in 1 of 256 starts. A node that then gets neither its summary nor its link record overlooks the change until the next stop.
+- A node keeps one heartbeat for each name. Of two running processes of one boot, it can hear only one and miss the other's stop.

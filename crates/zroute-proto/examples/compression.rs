@@ -110,6 +110,7 @@ fn create_batches(kind: RowKind, item_count: usize, change_count: usize) -> anyh
                 first_version,
                 change_count: change_count as u32,
                 commit_time_ms: 0,
+                replaces_route: false,
             };
             batch.extend(postcard::to_stdvec(&header.encode(&changes))?);
         }
@@ -127,6 +128,7 @@ fn main() -> anyhow::Result<()> {
             first_version: 1,
             change_count: ROW_COUNT as u32,
             commit_time_ms: 0,
+            replaces_route: false,
         };
         let validate = |encoded: &Bytes| SealedTransaction::decode(encoded.clone())?.validate();
         let decompress = |encoded: &Bytes| validate(encoded).expect("the rows are valid").changes;

@@ -117,6 +117,7 @@ pub(crate) fn create_transaction(offset: u64) -> Transaction {
         first_version: FIRST_VERSION + offset,
         change_count: 1,
         commit_time_ms: 0,
+        replaces_route: false,
     };
     Transaction { header, changes: create_changes(&format!("row-{offset}")).share_encoding() }
 }

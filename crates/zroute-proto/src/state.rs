@@ -106,7 +106,7 @@ pub(crate) enum Class {
 pub(crate) enum Priority {
     /// Never delayed or shed. Each member's notices have their own budget.
     Notice,
-    /// A transaction of this owner that makes some row unroutable.
+    /// A transaction of this owner that makes some row unroutable, or replaces its route.
     Stop(NodeId),
     /// Any other transaction of this owner.
     Ordinary(NodeId),
@@ -114,7 +114,7 @@ pub(crate) enum Priority {
 
 impl Priority {
     pub(crate) fn from_transaction(Transaction { header, changes }: &Transaction) -> Self {
-        let has_stop = ChangeIter(changes).any(|change| !change.is_routable());
+        let has_stop = header.replaces_route || ChangeIter(changes).any(|change| !change.is_routable());
         if has_stop { Self::Stop(header.owner) } else { Self::Ordinary(header.owner) }
     }
 }

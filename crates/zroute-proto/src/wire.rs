@@ -23,7 +23,9 @@ pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHell
 pub(crate) use self::extension::decode_item_origin;
 pub use self::extension::{FIRST_UNKNOWN_KIND, UnknownFields};
 pub use self::fetch::{FetchReply, FetchRequest};
-pub use self::heartbeat::{DelayReport, HeartbeatPacket, HeartbeatSection, NamedAge, RosterId, StopOrigin, Summary};
+pub use self::heartbeat::{
+    DelayReport, HeartbeatPacket, HeartbeatSection, HistoryId, NamedAge, ProcessId, RosterId, StopOrigin, Summary,
+};
 pub(crate) use self::pack::{LENGTH_PREFIX_BYTES, MAX_PACK_BYTES, fits_pack};
 pub use self::pack::{pack_items, unpack_items};
 pub(crate) use self::part::PART_KIND;

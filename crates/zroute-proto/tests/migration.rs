@@ -126,7 +126,14 @@ fn partly_applied_transaction_of_0_3_0_is_completed_without_the_log() {
     let (owner, first_version) = (NodeId::from_name("n0"), table.get_row(OwnerIndex(0), "own-1").unwrap().version + 2);
     let mut changes = Vec::new();
     ["own-2", "own-1"].into_iter().for_each(|id| Change::new(id, None).encode(&mut changes));
-    let header = TransactionHeader { owner, writer: WriterId(1), first_version, change_count: 2, commit_time_ms: 0 };
+    let header = TransactionHeader {
+        owner,
+        writer: WriterId(1),
+        first_version,
+        change_count: 2,
+        commit_time_ms: 0,
+        replaces_route: false,
+    };
     let (encoded, header_length) = (header.encode(&changes), postcard::to_stdvec(&(0_u8, header)).unwrap().len());
     let legacy_header = postcard::to_stdvec(&(0_u8, owner, first_version, 0_u64, 2_u32, 1_u64)).unwrap();
     let transaction = seal_bytes([&legacy_header, &encoded[header_length..encoded.len() - 8]].concat());

@@ -7,6 +7,9 @@
 **Cause.** That member's heartbeats crossed two delayed hops, and so arrived about 6 s old. Heartbeats are positions in a region's roster, which the purge changed. The hub discarded those
 that were in flight with the old roster, and had no newer one for 2.8 s. The age thus passed the 9 s of [K84](k84-consecutive-pauses.md), although the delays alone stay below it.
 
-**No fix was tried.** A node could keep the previous roster and read positions by it.
+**Fix.** A roster's digest is the sum of its ids, so the difference of two digests names the member. A node now reads positions by its own roster before up to 16 removals, and by its roster
+without one member whose heartbeat is over 9 s old. Keeping only the previous roster would miss a sender that purges first. Live members are no candidates, since each is a chance of 2^-32 to misread a roster.
 
-**Test.** `purge_of_a_member_changes_no_route_over_two_delayed_hops` is expected to fail. The scenario fails in 12 of 12 seeds, and in none without the removal.
+**What remains.** Heartbeats in flight are still discarded at a join, and when a sender is several purges ahead.
+
+**Tests.** `purge_of_a_member_changes_no_route_over_two_delayed_hops` failed in 12 of 12 seeds before. `heartbeats_in_flight_count_whichever_end_has_purged_a_member` covers both orders.

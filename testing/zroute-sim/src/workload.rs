@@ -1,6 +1,6 @@
 //! Client writes, and the rows that they contain.
 //!
-//! A row's address encodes its revision and all other fields follow from that, so any row in any table can be traced
+//! A row's weight encodes its revision and all other fields follow from that, so any row in any table can be traced
 //! to the write that produced it and compared with it.
 
 use std::borrow::Cow;
@@ -20,6 +20,8 @@ use crate::{HostIndex, Random};
 
 /// All rows belong to these apps, so looking them up yields every route.
 pub(crate) const APP_NAMES: [&str; 3] = ["checkout", "search", "video"];
+/// Each key gets another address and app after this many revisions.
+pub(crate) const REVISIONS_PER_ROUTE: usize = 4;
 const METADATA_KEY: &str = "release";
 /// Longest padding that fits in a row's metadata.
 pub(crate) const MAX_PADDING_BYTES: usize = zroute_proto::limits::MAX_METADATA_BYTES - METADATA_KEY.len();
@@ -90,9 +92,8 @@ impl ClientWrite {
     /// Records the write in `history`, and returns its index there and the protocol's form of it.
     pub(crate) fn record(&self, origin: WriteOrigin, owner: HostIndex, history: &mut OwnerHistory) -> (usize, Write) {
         let create_change = |key: Key, state: Option<State>| {
-            // Every fourth revision of a key moves the instance to another app.
             let revision = history.keys.get(key).map_or(0, |key| key.revisions.len());
-            (key, state, (owner + key + revision / 4) % APP_NAMES.len())
+            (key, state, (owner + key + revision / REVISIONS_PER_ROUTE) % APP_NAMES.len())
         };
         let changes: Vec<_> = match self {
             &Self::Drain(is_drained) => {
@@ -130,7 +131,15 @@ impl ClientWrite {
             let revision = &mut history.keys[key].revisions[index];
             revision.is_monitored |= health.is_some();
             let result = match revision.state {
-                Some(state) => push_row(&mut builder, key, index, state, revision.app, revision.padding_bytes, health),
+                Some(state) => push_row(
+                    &mut builder,
+                    key,
+                    index,
+                    state,
+                    (revision.app, get_address(key, index)),
+                    revision.padding_bytes,
+                    health,
+                ),
                 None if is_replace => Ok(()),
                 None => builder.push_delete(&format_id(key)),
             };
@@ -146,14 +155,13 @@ pub(crate) fn push_row(
     key: Key,
     revision: usize,
     state: State,
-    app: usize,
+    (app, address): (usize, SocketAddr),
     padding_bytes: usize,
     health: Option<Health<'_>>,
 ) -> Result<(), zroute_proto::InvalidChange> {
     let value = get_metadata_value(key, revision, padding_bytes);
     let metadata = BTreeMap::from_iter(value.map(|value| (METADATA_KEY.to_owned(), value.into_owned())));
-    let (id, app, address, weight) =
-        (&format_id(key), APP_NAMES[app], get_address(key, revision), get_weight(revision));
+    let (id, app, weight) = (&format_id(key), APP_NAMES[app], get_weight(revision));
     let Health { ttl_seconds, check, .. } = health.unwrap_or_default();
     builder.push_row(Upsert {
         id,
@@ -183,15 +191,16 @@ pub(crate) fn parse_index(name: &str) -> Option<usize> {
 }
 
 pub(crate) fn get_address(key: Key, revision: usize) -> SocketAddr {
+    let route_index = revision / REVISIONS_PER_ROUTE;
     let ip: IpAddr = match key % 2 {
-        0 => Ipv4Addr::from_bits(11 << 24 | revision as u32).into(),
-        _ => Ipv6Addr::from_bits(0xfdaa << 112 | (key as u128) << 32 | revision as u128).into(),
+        0 => Ipv4Addr::from_bits(11 << 24 | route_index as u32).into(),
+        _ => Ipv6Addr::from_bits(0xfdaa << 112 | (key as u128) << 32 | route_index as u128).into(),
     };
     SocketAddr::new(ip, 1 + (key % 60_000) as u16)
 }
 
 fn get_weight(revision: usize) -> u16 {
-    100 + (revision % 3) as u16
+    1 + (revision % usize::from(u16::MAX)) as u16
 }
 
 fn get_metadata_value(key: Key, revision: usize, padding_bytes: usize) -> Option<Cow<'static, str>> {
@@ -205,10 +214,7 @@ fn get_metadata_value(key: Key, revision: usize, padding_bytes: usize) -> Option
 /// Returns the key and revision of `row` if its fields are exactly those of a write in `history`.
 pub(crate) fn identify_row(history: &OwnerHistory, row: &Row<'_>) -> Option<(Key, usize)> {
     let key = parse_index(row.id)?;
-    let index = match row.address.ip() {
-        IpAddr::V4(ip) => ip.to_bits() as usize & 0xff_ffff,
-        IpAddr::V6(ip) => ip.to_bits() as u32 as usize,
-    };
+    let index = usize::from(row.weight).checked_sub(1)?;
     let revision = history.keys.get(key)?.revisions.get(index)?;
     let is_metadata_equal = match get_metadata_value(key, index, revision.padding_bytes) {
         Some(value) => {
@@ -224,7 +230,6 @@ pub(crate) fn identify_row(history: &OwnerHistory, row: &Row<'_>) -> Option<(Key
     let is_equal = (revision.state == Some(row.state) || is_stopped_by_owner)
         && row.app == APP_NAMES[revision.app]
         && row.address == get_address(key, index)
-        && row.weight == get_weight(index)
         && is_metadata_equal;
     is_equal.then_some((key, index))
 }

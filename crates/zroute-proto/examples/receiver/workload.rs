@@ -89,7 +89,15 @@ impl Workload {
             let first_version = self.next_versions[owner];
             self.next_versions[owner] += u64::from(change_count);
             let owner = NodeId::from_name(&format_node(owner));
-            TransactionHeader { owner, writer: WRITER, first_version, change_count, commit_time_ms: 0 }.encode(&changes)
+            TransactionHeader {
+                owner,
+                writer: WRITER,
+                first_version,
+                change_count,
+                commit_time_ms: 0,
+                replaces_route: false,
+            }
+            .encode(&changes)
         });
         transactions.collect()
     }

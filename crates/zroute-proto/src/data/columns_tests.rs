@@ -51,6 +51,7 @@ fn generate_items() -> impl Strategy<Value = Vec<u8>> {
             first_version,
             change_count: changes.len() as u32,
             commit_time_ms: 0,
+            replaces_route: false,
         };
         let (encoded, mut item) = (header.encode(&changes.concat()), Vec::new());
         let content = apply_edits(encoded[..encoded.len() - CHECKSUM_BYTES].into(), &edits);
@@ -112,6 +113,7 @@ fn encode_single_upserts(item_count: u64) -> Vec<u8> {
             first_version: offset,
             change_count: 1,
             commit_time_ms: 0,
+            replaces_route: false,
         };
         append_bytes(&mut items, &header.encode(&encode_upserts(offset..offset + 1, &[])));
     }
@@ -126,6 +128,7 @@ fn transaction_of_many_frames_is_within_a_byte_per_row_of_its_entropy() {
         first_version: 1,
         change_count: 20_000,
         commit_time_ms: 0,
+        replaces_route: false,
     };
     let changes = encode_upserts(0..20_000, &[]);
     let encoded = header.encode(&changes);

@@ -43,7 +43,7 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
     while let Some((item, rest)) = split_item(items) {
         items = rest;
         let Some((
-            TransactionHeader { owner, writer: writer_id, first_version, change_count, commit_time_ms },
+            TransactionHeader { owner, writer: writer_id, first_version, change_count, commit_time_ms, replaces_route },
             changes,
         )) = split_transaction(item)
         else {
@@ -51,7 +51,7 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
             append_bytes(writer.get_column(Column::Verbatim), item);
             continue;
         };
-        append_varint(writer.get_column(Column::ChangeCounts), change_count as usize);
+        append_varint(writer.get_column(Column::ChangeCounts), 2 * change_count as usize + usize::from(replaces_route));
         let new_index = origins.len() + 1;
         let (index, next_version) = origins.entry((owner, writer_id)).or_insert_with(|| {
             writer.get_column(Column::Origins).extend([owner.0, writer_id.0].map(u64::to_le_bytes).as_flattened());
@@ -85,7 +85,8 @@ struct ItemReader<'a> {
 }
 
 impl<'a> ItemReader<'a> {
-    fn read_header(&mut self, reader: &mut ColumnReader<'a>, change_count: usize) -> Option<TransactionHeader> {
+    /// `flagged_count` is twice the number of changes, plus one for [`TransactionHeader::replaces_route`].
+    fn read_header(&mut self, reader: &mut ColumnReader<'a>, flagged_count: usize) -> Option<TransactionHeader> {
         let mut index = reader.get_column(Column::OriginIndexes).take_length()?;
         if index == 0 {
             let (&[owner, writer], _) = reader.get_column(Column::Origins).0.split_off(..16)?.as_chunks() else {
@@ -98,6 +99,7 @@ impl<'a> ItemReader<'a> {
                 first_version: 0,
                 change_count: 0,
                 commit_time_ms: 0,
+                replaces_route: false,
             });
             index = self.origins.len();
         }
@@ -106,20 +108,20 @@ impl<'a> ItemReader<'a> {
             reader.read_delta(Column::Offsets, header.first_version.wrapping_add(header.change_count.into()))?;
         header.commit_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
         self.previous_time_ms = header.commit_time_ms;
-        header.change_count = change_count.try_into().ok()?;
+        (header.change_count, header.replaces_route) = ((flagged_count / 2).try_into().ok()?, flagged_count % 2 == 1);
         Some(*header)
     }
 
     /// Returns the next item. It fails soon after the item exceeds `max_length`.
     fn read_item(&mut self, reader: &mut ColumnReader<'a>, max_length: usize) -> Option<&[u8]> {
-        let change_count = reader.get_column(Column::ChangeCounts).take_length()?;
-        if change_count == 0 {
+        let flagged_count = reader.get_column(Column::ChangeCounts).take_length()?;
+        if flagged_count == 0 {
             return reader.get_column(Column::Verbatim).take_bytes();
         }
-        let prefix = (TRANSACTION_KIND, self.read_header(reader, change_count)?, UNCOMPRESSED_BLOCK);
+        let prefix = (TRANSACTION_KIND, self.read_header(reader, flagged_count)?, UNCOMPRESSED_BLOCK);
         self.transaction.clear();
         let mut transaction = encode_into(std::mem::take(&mut self.transaction), &prefix);
-        self.changes.read_changes(reader, change_count, &mut transaction, max_length)?;
+        self.changes.read_changes(reader, flagged_count / 2, &mut transaction, max_length)?;
         self.transaction = append_checksum(transaction);
         self.checksum_sum = self.checksum_sum.wrapping_add(get_checksum(&self.transaction));
         Some(&self.transaction)

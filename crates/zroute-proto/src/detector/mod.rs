@@ -75,7 +75,13 @@ impl FailureDetector {
     pub(crate) fn new(env: &Environment, region: RegionIndex) -> Self {
         let mut members = OwnerMap::default();
         members.insert(env.own_index, MemberState { death: None, is_death_unverified: false });
-        let own = MemberInfo { index: env.own_index, id: env.id, region, region_name: &env.config.region };
+        let own = MemberInfo {
+            index: env.own_index,
+            id: env.id,
+            incarnation: env.incarnation,
+            region,
+            region_name: &env.config.region,
+        };
         Self {
             clock: StallClock::new(env.now),
             members,
@@ -243,7 +249,7 @@ impl FailureDetector {
         env.timers.schedule(Timer::Heartbeats, env.now);
     }
 
-    /// Records that this node runs, and has `summary`. A heartbeat names no process, so the node must have checked its name.
+    /// Records that this node runs, and has `summary`. A heartbeat keeps a name alive, so the node must have checked its name.
     pub(crate) fn record_own_heartbeat(&mut self, now: Time, summary: Summary) {
         self.heartbeats.record_own_heartbeat(now, summary);
     }
@@ -307,7 +313,13 @@ impl FailureDetector {
             let may_be_late = has_working_path || remaining_time.is_some();
             member.is_death_unverified &= (!can_verify_deaths || may_be_late) && !entry.is_removed();
             let region_name = topology.get_regions().get_name(entry.region);
-            let info = MemberInfo { index, id: entry.id, region: entry.region, region_name };
+            let info = MemberInfo {
+                index,
+                id: entry.id,
+                incarnation: entry.record.incarnation,
+                region: entry.region,
+                region_name,
+            };
             if !is_reachable && is_purged(index) {
                 // Nodes that have started since the purge do not know the member, and have no position for it.
                 self.heartbeats.remove_member(index);

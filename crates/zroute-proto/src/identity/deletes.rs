@@ -88,12 +88,6 @@ impl Deletes {
         self.writers.iter().map(|deletes| deletes.forgotten).max().unwrap_or(0)
     }
 
-    /// Returns the highest version of any delete, or 0.
-    pub(crate) fn get_last_delete(&self) -> u64 {
-        let forgotten = self.writers.iter().map(|deletes| deletes.forgotten.max(deletes.replacement));
-        forgotten.fold(self.highest_version, u64::max)
-    }
-
     /// Returns the highest version of a replacement of all rows, or 0.
     pub(crate) fn get_last_replacement(&self) -> u64 {
         self.writers.iter().map(|deletes| deletes.replacement).max().unwrap_or(0)

@@ -138,7 +138,14 @@ pub(crate) fn decode_transaction(format_version: u32, encoded: Bytes) -> Result<
         block = postcard::take_from_bytes::<u64>(block)?.1;
     }
     let first_version = epoch.saturating_add(offset);
-    let header = TransactionHeader { owner, writer: WriterId::LEGACY, first_version, change_count, commit_time_ms: 0 };
+    let header = TransactionHeader {
+        owner,
+        writer: WriterId::LEGACY,
+        first_version,
+        change_count,
+        commit_time_ms: 0,
+        replaces_route: false,
+    };
     if header.get_versions().end > VERSION_LIMIT {
         return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {header:?}")));
     }

@@ -51,9 +51,9 @@ impl Node {
                 flooder.forward_transaction(cx, &transaction, encoded, class, own_index, None)
             }),
             WriterEvent::Unrouted { end, class } => self.with_stops(|stops, _| stops.record_own_stop(end, class)),
+            WriterEvent::Merged => self.with_stops(|stops, cx| stops.record_inherited_stops(cx.env, cx.replicas)),
             WriterEvent::Announced(notice) => {
                 if matches!(notice, Notice::WriterCreated { .. }) {
-                    self.stops.record_inherited_stops(&self.env, &self.replicas);
                     // The writer may follow a merge of unverified rows.
                     self.env.timers.schedule(Timer::Startup, self.env.now);
                 }
@@ -64,10 +64,7 @@ impl Node {
                 self.writer.set_recovery_link(self.env.now, connection);
                 self.with_sync(|sync, cx| sync.send_routed(cx, &[peer], Payload::SnapshotQuery(id, seen, request)));
             }
-            WriterEvent::RecoveryAnswered => {
-                self.stops.record_inherited_stops(&self.env, &self.replicas);
-                self.sync.repeat_holder_queries(self.env.now)
-            }
+            WriterEvent::RecoveryAnswered => self.sync.repeat_holder_queries(self.env.now),
         }
     }
 

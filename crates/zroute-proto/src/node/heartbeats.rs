@@ -43,7 +43,10 @@ impl Node {
 
     pub(super) fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {
         if self.get_state().is_joined() {
-            self.detector.record_own_heartbeat(self.env.now, self.stops.get_own_summary());
+            let list_committed_dots =
+                || self.writer.add_unapplied_dots(self.replicas[self.env.own_index].replica.get_seen());
+            let summary = self.stops.create_own_summary(&self.env, &self.replicas, list_committed_dots);
+            self.detector.record_own_heartbeat(self.env.now, summary);
         }
         self.detector.send_heartbeats(&mut self.env, &self.links, self.topology.is_hub(), may_be_early, network);
     }

@@ -186,7 +186,6 @@ impl ReplicaStore {
             && member.replica.covers(target)
             && member.is_alive()
         {
-            member.confirmed_end = target.get_version_end();
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             (member.is_unmute_pending, member.has_died) = (false, false);
             self.update_visibility(env, index);

@@ -2,20 +2,8 @@
 
 use zroute_table::OwnerIndex;
 
-use super::{OwnerState, ReplicaStore};
-use crate::data::change::Change;
+use super::ReplicaStore;
 use crate::environment::Environment;
-
-impl OwnerState {
-    /// Returns the version below which the replica has all that the owner has committed. Versions rise along a history.
-    pub(crate) fn find_complete_end(&self) -> u64 {
-        let history = &self.replica.history;
-        let first_missing =
-            history.has_gap().then(|| history.list_missing_dots().iter_ranges().map(|range| range.start).min());
-        // The owner's own dots can have a gap, after a failed log write.
-        first_missing.flatten().unwrap_or_else(|| history.get_seen().get_version_end()).max(self.confirmed_end)
-    }
-}
 
 impl ReplicaStore {
     /// Masks an owner while a stop that it has committed `is_missing`.
@@ -27,14 +15,11 @@ impl ReplicaStore {
         }
     }
 
-    /// Returns the end of the versions of this node's rows and deletes that may have unrouted a row.
-    pub(crate) fn find_own_stop_end(&self, env: &Environment) -> u64 {
-        let rows = self.get_own_table(env).iter_rows(env.own_index);
-        let row_ends = rows.filter(|row| !Change::from(*row).is_routable()).map(|row| row.version + 1);
-        let history = &self.members[env.own_index].replica.history;
-        // An earlier release's bound on its deletes can exceed all its versions, so that no replica would cover it.
-        let last_delete = history.get_deletes().get_last_delete();
-        let delete_end = if last_delete == 0 { 0 } else { (last_delete + 1).min(history.get_seen().get_version_end()) };
-        row_ends.fold(delete_end, u64::max)
+    /// Returns the end of the versions of this node's changes that may have ended a route. Any change that this table
+    /// has not assigned may have.
+    pub(crate) fn get_own_stop_end(&self, env: &Environment) -> u64 {
+        let writers = self.get_table_writers();
+        let possible_end = writers.min_repeat_version.map_or(u64::MAX, |version| version.max(writers.stop_end));
+        self.members[env.own_index].replica.get_seen().get_version_end().min(possible_end)
     }
 }

@@ -89,8 +89,6 @@ pub(crate) struct OwnerState {
     pub is_awaited: bool,
     /// The owner's heartbeats prove a stop that is overdue here.
     pub lacks_stop: bool,
-    /// The end of the versions in the last answer that has confirmed the replica.
-    pub(super) confirmed_end: u64,
     /// The failure detector's last verdict.
     pub liveness: Liveness,
     pub visibility: Visibility,
@@ -126,7 +124,6 @@ impl OwnerState {
             has_died: false,
             is_awaited: false,
             lacks_stop: false,
-            confirmed_end: 0,
             liveness,
             visibility: Visibility::HIDDEN,
             is_unmute_pending: false,

@@ -4,6 +4,7 @@
 //! summary that is overdue, so no stopped instance stays a fresh route for longer than [`STOP_TIMEOUT`] while heartbeats
 //! arrive. Other changes may be missing for any time.
 
+mod history;
 mod own;
 mod replica;
 #[cfg(test)]
@@ -14,16 +15,17 @@ use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use self::history::identify_history;
 use self::own::OwnStops;
 use self::replica::ReplicaStops;
 use crate::durations::{FLOOD_GRACE, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
-use crate::identity::dots::Dot;
+use crate::identity::dots::{Dot, DotSet};
 use crate::owner_map::OwnerMap;
 use crate::replicas::ReplicaStore;
 use crate::state::{Class, SummaryUpdate};
 use crate::timers::{Timer, millis};
-use crate::wire::Summary;
+use crate::wire::{ProcessId, Summary};
 
 /// An owner is masked this long after its last heartbeat whose stops the replica has.
 const STOP_TIMEOUT: Duration = millis(4500);
@@ -56,20 +58,33 @@ pub(crate) struct StopTracker {
 
 impl StopTracker {
     pub(crate) fn new(env: &Environment, replicas: &ReplicaStore) -> Self {
-        let (own_index, own) = (env.own_index, OwnStops::new(env.incarnation as u16));
+        let (own_index, own) = (env.own_index, OwnStops::default());
         let mut tracker = Self { own_index, own, owners: OwnerMap::default(), pending_owners: BTreeSet::new() };
         tracker.record_inherited_stops(env, replicas);
         tracker
     }
 
     /// Returns what this node's heartbeats name.
-    pub(crate) fn get_own_summary(&self) -> Summary {
-        self.own.get_summary()
+    pub(crate) fn create_own_summary(
+        &self,
+        env: &Environment,
+        replicas: &ReplicaStore,
+        list_committed_dots: impl FnOnce() -> DotSet,
+    ) -> Summary {
+        let (summary, history) = (self.own.get_summary(), &replicas[self.own_index].replica.history);
+        Summary {
+            process: ProcessId {
+                boot: replicas.get_process_stamp().boot_id as u32,
+                incarnation: env.incarnation as u32,
+            },
+            history: identify_history(history, summary.stop_end, list_committed_dots),
+            ..summary
+        }
     }
 
     /// Adds the stops among this node's rows that it has restored or recovered, and not committed.
     pub(crate) fn record_inherited_stops(&mut self, env: &Environment, replicas: &ReplicaStore) {
-        self.own.add_inherited_stops(replicas.find_own_stop_end(env));
+        self.own.add_inherited_stops(replicas.get_own_stop_end(env));
     }
 
     /// Records that this node has committed a transaction which unroutes a row and ends at the version `end`. If its
@@ -115,13 +130,15 @@ impl StopTracker {
 
     fn check_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
         let (stops, member) = (&mut self.owners[index], &cx.replicas[index]);
-        let mut deadline =
-            stops.remove_covered_summaries(member.find_complete_end(), member.replica.history.get_seen());
+        let mut deadline = stops.remove_covered_summaries(&member.replica.history);
         if !member.is_alive() && deadline.take_if(|deadline| *deadline <= cx.run_time).is_some() {
             // Its return needs a confirmation, which covers these stops.
             stops.clear_summaries();
         }
         let margin = if member.lacks_stop { UNMASK_MARGIN } else { Duration::ZERO };
+        if stops.take_overdue_orphans(cx.run_time + margin) && member.is_alive() {
+            cx.replicas.require_confirmation(cx.env, index, cx.env.now);
+        }
         let remaining_time = deadline.map(|deadline| deadline.saturating_sub(cx.run_time + margin));
         cx.replicas.set_stop_missing(cx.env, index, remaining_time == Some(Duration::ZERO));
         if let Some(remaining_time) = remaining_time {

@@ -1,34 +1,30 @@
 //! The summary of this node's own stops.
 
+use super::replica::MAX_LIVE_STOPS;
 use crate::state::Class;
 use crate::wire::{StopOrigin, Summary};
 
 /// The priority of stops also covers changes that unroute nothing, such as a new row that is starting. Those change the
 /// summary only in groups of this size, which bounds what replicas remember of them.
-const MAX_UNPUBLISHED_COUNT: u16 = 64;
+const MAX_UNPUBLISHED_COUNT: u64 = 64;
 /// A summary has its origin up to this many stops, by which replicas have normally had an earlier one.
 const MAX_ORIGIN_COUNT: u8 = 64;
 
-#[derive(Debug)]
+/// Its summaries lack their process and history.
+#[derive(Debug, Default)]
 pub(super) struct OwnStops {
     latest: Summary,
     published: Summary,
 }
 
 impl OwnStops {
-    /// With a random `initial_count`, a replica does not compare the counts of two processes.
-    pub(super) fn new(initial_count: u16) -> Self {
-        let summary = Summary { stop_end: 0, stop_count: initial_count, origin: Some(StopOrigin::default()) };
-        Self { latest: summary, published: summary }
-    }
-
     pub(super) fn get_summary(&self) -> Summary {
         self.published
     }
 
     fn count_transaction(&mut self, end: u64, origin: Option<StopOrigin>) {
-        let Summary { stop_end, stop_count, .. } = self.latest;
-        self.latest = Summary { stop_end: stop_end.max(end), stop_count: stop_count.wrapping_add(1), origin };
+        let latest = &mut self.latest;
+        (latest.stop_end, latest.stop_count, latest.origin) = (latest.stop_end.max(end), latest.stop_count + 1, origin);
     }
 
     pub(super) fn add_live_stop(&mut self, end: u64) {
@@ -37,7 +33,7 @@ impl OwnStops {
             StopOrigin { first_end, live_count: origin.live_count + 1, ..origin }
         });
         self.count_transaction(end, origin);
-        if self.latest.stop_count.wrapping_sub(self.published.stop_count) >= MAX_UNPUBLISHED_COUNT {
+        if self.latest.stop_count - self.published.stop_count >= MAX_UNPUBLISHED_COUNT {
             self.published = self.latest;
         }
     }
@@ -50,10 +46,13 @@ impl OwnStops {
         self.published = self.latest;
     }
 
+    /// Records that any version below `end` may be a stop which this process has not flooded.
     pub(super) fn add_inherited_stops(&mut self, end: u64) {
-        if end > self.latest.stop_end {
-            self.count_transaction(end, self.latest.origin.map(|origin| StopOrigin { inherited_end: end, ..origin }));
-            self.published = self.latest;
-        }
+        let latest = &mut self.latest;
+        latest.stop_end = latest.stop_end.max(end);
+        latest.origin = Some(StopOrigin { inherited_end: latest.stop_end, ..StopOrigin::default() });
+        // Another process may have flooded some of them, so the count must exceed what any replica can match.
+        latest.stop_count += MAX_LIVE_STOPS as u64 + 1;
+        self.published = self.latest;
     }
 }

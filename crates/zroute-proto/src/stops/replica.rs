@@ -1,21 +1,23 @@
 //! The comparison of one replica with the summaries of its owner's stops.
 //!
-//! A replica covers a summary if it has all versions below the summary's end. Behind a gap, as during a bulk write or an
-//! overload, it does if it has applied as many live stops as the owner has counted since the last covered summary,
-//! or since the start of its process.
+//! A replica covers a summary if it has all dots of that history below the summary's end. Behind a gap, as during a bulk
+//! write or an overload, it does if it has applied as many live stops as the process has counted since its last covered
+//! summary, or since its start.
+//!
+//! A process speaks only for itself: a summary of another boot than the routed one is never covered, and no summary
+//! cancels the stops of another process of that boot.
 
 use std::time::Duration;
 
-use crate::identity::dots::{Dot, DotSet};
+use super::history::find_complete_end;
+use crate::identity::dots::Dot;
+use crate::identity::history::History;
 use crate::wire::{StopOrigin, Summary};
 
 /// Beyond this many uncovered summaries, each replaces the last one and takes over its deadline.
 const MAX_PENDING_SUMMARIES: usize = 32;
 /// Further live stops are not counted, so the replica then needs all versions.
-const MAX_LIVE_STOPS: usize = 4096;
-/// A heartbeat over a fast path can replace a later one, whose time was a looser bound. A summary that is further behind
-/// is of another process.
-const MAX_REORDERED_STOPS: u16 = 256;
+pub(super) const MAX_LIVE_STOPS: usize = 4096;
 
 #[derive(Clone, Copy, Debug)]
 struct PendingSummary {
@@ -32,6 +34,16 @@ pub(super) struct ReplicaStops {
     live_stops: Vec<Dot>,
     /// In the order of their arrival.
     pending: Vec<PendingSummary>,
+    /// The uncovered summaries of other processes that have arrived before `covered`.
+    orphaned: Vec<PendingSummary>,
+}
+
+fn is_of_live_boot(summary: &Summary, replica: &History) -> bool {
+    summary.process.boot == replica.get_live_boot_id() as u32
+}
+
+fn has_all_dots(summary: &Summary, replica: &History) -> bool {
+    find_complete_end(replica, summary.history, summary.stop_end) >= summary.stop_end
 }
 
 impl ReplicaStops {
@@ -52,47 +64,64 @@ impl ReplicaStops {
     }
 
     pub(super) fn clear_summaries(&mut self) {
-        self.pending = Vec::new();
+        (self.pending, self.orphaned) = Default::default();
     }
 
-    /// Removes each summary that a replica with the dots `seen`, and all below `complete_end`, covers, and all earlier ones. Returns the
-    /// deadline of the first that remains.
-    pub(super) fn remove_covered_summaries(&mut self, complete_end: u64, seen: &DotSet) -> Option<Duration> {
-        let mut covered_count = 0;
-        for position in 0..self.pending.len() {
-            if self.pending[position].summary.is_some_and(|summary| self.cover_summary(summary, complete_end, seen)) {
-                covered_count = position + 1;
+    /// Removes the summaries of earlier processes if one is due at `time`, and returns whether it was. Their stops may be
+    /// lost, which only the owner's answer can tell.
+    pub(super) fn take_overdue_orphans(&mut self, time: Duration) -> bool {
+        self.orphaned.first().is_some_and(|orphan| orphan.deadline <= time)
+            && !std::mem::take(&mut self.orphaned).is_empty()
+    }
+
+    /// Removes each summary that `replica` covers, and the earlier ones of its process. Returns the first deadline that remains.
+    pub(super) fn remove_covered_summaries(&mut self, replica: &History) -> Option<Duration> {
+        let mut position = 0;
+        while let Some(&PendingSummary { summary, .. }) = self.pending.get(position) {
+            position += 1;
+            if let Some(covered) = summary.filter(|summary| self.cover_summary(*summary, replica)) {
+                let earlier = self.pending.drain(..std::mem::take(&mut position));
+                self.orphaned.extend(earlier.filter(|pending| pending.summary.is_some()));
+                self.orphaned.retain(|orphan| orphan.summary.is_none_or(|summary| summary.process != covered.process));
             }
         }
-        self.pending.drain(..covered_count);
-        if self.pending.is_empty() {
+        let is_missing = |summary: Summary| is_of_live_boot(&summary, replica) && !has_all_dots(&summary, replica);
+        self.orphaned.retain(|orphan| orphan.summary.is_none_or(is_missing));
+        if self.orphaned.len() > MAX_PENDING_SUMMARIES {
+            self.orphaned = vec![PendingSummary { summary: None, ..self.orphaned[0] }];
+        }
+        let deadline = self.orphaned.iter().chain(self.pending.first()).map(|pending| pending.deadline).min();
+        if deadline.is_none() {
             self.clear_summaries();
         }
-        self.pending.first().map(|pending| pending.deadline)
+        deadline
     }
 
-    /// Returns whether the replica covers `summary`, and if so counts from it.
-    fn cover_summary(&mut self, summary: Summary, complete_end: u64, seen: &DotSet) -> bool {
-        let is_earlier = |covered: Summary| {
-            summary.stop_end < covered.stop_end
-                && covered.stop_count.wrapping_sub(summary.stop_count) < MAX_REORDERED_STOPS
-        };
-        if self.covered.is_some_and(is_earlier) {
+    /// Returns whether `replica` covers `summary`, and if so counts from it.
+    fn cover_summary(&mut self, summary: Summary, replica: &History) -> bool {
+        if !is_of_live_boot(&summary, replica) {
+            return false;
+        }
+        let previous = self.covered.filter(|covered| covered.process == summary.process);
+        // A heartbeat over a fast path can replace a later one, whose time was a looser bound.
+        if previous.is_some_and(|previous| summary.stop_count < previous.stop_count) {
             return true;
         }
         let stops = &self.live_stops[..self.live_stops.partition_point(|dot| dot.version < summary.stop_end)];
-        let has_applied =
-            |dots: &[Dot], count: u16| dots.len() == usize::from(count) && dots.iter().all(|dot| seen.contains(*dot));
+        let has_applied = |dots: &[Dot], count: u64| {
+            let is_applied = |dot: &&Dot| dot.writer == summary.history.writer && replica.get_seen().contains(**dot);
+            dots.iter().filter(is_applied).count() as u64 == count
+        };
+        let complete_end = find_complete_end(replica, summary.history, summary.stop_end);
         let has_all_since_origin = |origin: StopOrigin| {
             let first_position =
                 stops.partition_point(|dot| origin.live_count == 0 || dot.version + 1 < origin.first_end);
-            complete_end.max(self.covered.map_or(0, |covered| covered.stop_end)) >= origin.inherited_end
+            let covered = self.covered.filter(|covered| covered.history == summary.history);
+            complete_end.max(covered.map_or(0, |covered| covered.stop_end)) >= origin.inherited_end
                 && has_applied(&stops[first_position..], origin.live_count.into())
         };
         let is_covered = complete_end >= summary.stop_end
-            || self
-                .covered
-                .is_some_and(|covered| has_applied(stops, summary.stop_count.wrapping_sub(covered.stop_count)))
+            || previous.is_some_and(|previous| has_applied(stops, summary.stop_count - previous.stop_count))
             || summary.origin.is_some_and(has_all_since_origin);
         if is_covered {
             self.live_stops = self.live_stops[stops.len()..].to_vec();

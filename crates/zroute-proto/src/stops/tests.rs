@@ -1,27 +1,60 @@
 use super::*;
-use crate::identity::dots::{DotSet, WriterId};
+use crate::identity::dots::{DotRange, WriterId};
+use crate::identity::history::History;
 
 const WRITER: WriterId = WriterId(1);
+const OTHER_WRITER: WriterId = WriterId(2);
 
 const DEADLINE: Duration = millis(4000);
+
+/// Adds a writer that follows all of `history`, and its `dots`. The first is its record.
+fn add_writer(history: &mut History, dots: DotRange) {
+    let mut record = history.get_lineage().create_record(dots.writer, 0, 0, history.get_seen());
+    record.start = dots.start;
+    assert!(history.insert_records([&record]));
+    add_dots(history, dots);
+}
+
+fn add_dots(history: &mut History, dots: impl Into<DotSet>) {
+    let dots = dots.into();
+    history.expect_dots(&dots);
+    history.record_dots(&dots);
+}
+
+fn merge_history(history: &mut History, other: &History) {
+    assert!(history.join(other.get_seen(), &other.copy_unseen(&DotSet::default())));
+}
 
 /// An owner's stops, and a replica that has covered the owner's first summary and the versions below 10.
 struct Pair {
     own: OwnStops,
+    process: ProcessId,
+    /// It names the owner's writers, gaps and merges. Other versions are left out.
+    own_history: History,
     replica: ReplicaStops,
-    versions: DotSet,
+    history: History,
 }
 
 impl Pair {
     fn new() -> Self {
-        // The count wraps in each test.
-        let mut pair = Self {
-            own: OwnStops::new(u16::MAX),
-            replica: ReplicaStops::default(),
-            versions: WRITER.get_dots(0..10).into(),
-        };
+        let mut history = History::default();
+        add_writer(&mut history, WRITER.get_dots(1..10));
+        let (own, process, replica) = Default::default();
+        let mut pair = Self { own, process, own_history: history.clone(), replica, history };
+        pair.restart_owner(0);
         assert_eq!(pair.send_heartbeat(DEADLINE), None);
         pair
+    }
+
+    fn restart_owner(&mut self, inherited_end: u64) {
+        (self.own, self.process.incarnation) = (OwnStops::default(), self.process.incarnation + 1);
+        self.own.add_inherited_stops(inherited_end);
+    }
+
+    fn create_summary(&self) -> Summary {
+        let (summary, history) = (self.own.get_summary(), &self.own_history);
+        let history = identify_history(history, summary.stop_end, || history.get_seen().clone());
+        Summary { process: self.process, history, ..summary }
     }
 
     fn commit_live_stop(&mut self, version: u64) {
@@ -31,15 +64,15 @@ impl Pair {
 
     fn deliver_live_stop(&mut self, version: u64) {
         self.replica.add_live_stop(WRITER.get_dot(version));
-        self.versions.insert(WRITER.get_dot(version));
+        add_dots(&mut self.history, WRITER.get_dot(version));
     }
 
     fn find_deadline(&mut self) -> Option<Duration> {
-        self.replica.remove_covered_summaries(self.versions.find_gap(WRITER.get_dot(0)), &self.versions)
+        self.replica.remove_covered_summaries(&self.history)
     }
 
     fn send_heartbeat(&mut self, deadline: Duration) -> Option<Duration> {
-        self.replica.add_summary(Some(self.own.get_summary()), deadline);
+        self.replica.add_summary(Some(self.create_summary()), deadline);
         self.find_deadline()
     }
 }
@@ -77,7 +110,7 @@ fn stop_in_a_bulk_transaction_needs_all_versions_and_keeps_its_deadline() {
         pair.deliver_live_stop(version);
         assert_eq!(pair.send_heartbeat(DEADLINE + millis(version)), Some(DEADLINE));
     }
-    pair.versions.insert(WRITER.get_dots(10..1000));
+    add_dots(&mut pair.history, WRITER.get_dots(10..1000));
     assert_eq!(pair.find_deadline(), None);
 }
 
@@ -92,8 +125,7 @@ fn first_summary_of_a_process_needs_its_live_stops_and_the_inherited_ones() {
         }
         // A later change has replaced this one, so the next process does not inherit it.
         pair.deliver_live_stop(600);
-        pair.own = OwnStops::new(7000);
-        pair.own.add_inherited_stops(501);
+        pair.restart_owner(501);
         for (version, is_delivered) in [(1000, has_first_stop), (1010, true)] {
             pair.commit_live_stop(version);
             if is_delivered {
@@ -115,7 +147,7 @@ fn unknown_summary_stays_pending_until_a_later_one_is_covered() {
 #[test]
 fn reordered_heartbeat_does_not_restart_the_count() {
     let mut pair = Pair::new();
-    let first_summary = pair.own.get_summary();
+    let first_summary = pair.create_summary();
     for version in [1000, 1010] {
         pair.commit_live_stop(version);
         pair.deliver_live_stop(version);
@@ -135,4 +167,85 @@ fn changes_that_unroute_nothing_change_the_summary_only_in_groups() {
         pair.own.get_summary().stop_end
     });
     assert_eq!(BTreeSet::from_iter(summaries), [0, 1064, 1128].into());
+}
+
+#[test]
+fn higher_versions_and_live_stops_of_another_history_replace_no_stop() {
+    let mut pair = Pair::new();
+    add_writer(&mut pair.history, OTHER_WRITER.get_dots(11..100));
+    pair.replica.add_live_stop(OTHER_WRITER.get_dot(12));
+    pair.commit_live_stop(20);
+    assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+    pair.deliver_live_stop(20);
+    assert_eq!(pair.find_deadline(), None);
+}
+
+#[test]
+fn merged_dots_below_the_last_stop_are_needed_before_and_after_the_next_writer() {
+    for has_next_writer in [false, true] {
+        let mut pair = Pair::new();
+        let mut lost_history = pair.history.clone();
+        add_dots(&mut lost_history, WRITER.get_dot(10));
+        add_writer(&mut pair.own_history, OTHER_WRITER.get_dots(100..110));
+        pair.own.add_stop(110, Class::Bulk);
+        merge_history(&mut pair.history, &pair.own_history);
+        assert_eq!(pair.send_heartbeat(DEADLINE), None);
+        merge_history(&mut pair.own_history, &lost_history);
+        pair.own.add_inherited_stops(110);
+        if has_next_writer {
+            add_writer(&mut pair.own_history, WriterId(3).get_dots(200..201));
+            pair.history.insert_writers(&pair.own_history.copy_writers(pair.history.get_seen()));
+        }
+        assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+        merge_history(&mut pair.history, &lost_history);
+        assert_eq!(pair.find_deadline(), None);
+    }
+}
+
+#[test]
+fn replica_with_the_gap_of_a_stalled_log_covers_a_verdict_and_needs_a_later_stop_in_that_gap() {
+    let mut pair = Pair::new();
+    pair.commit_live_stop(20);
+    add_dots(&mut pair.own_history, WRITER.get_dot(20));
+    assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+    // It arrives in a snapshot, so the replica does not count it.
+    add_dots(&mut pair.history, WRITER.get_dot(20));
+    assert_eq!(pair.find_deadline(), None);
+    pair.commit_live_stop(19);
+    add_dots(&mut pair.own_history, WRITER.get_dots(10..20));
+    assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+    add_dots(&mut pair.history, WRITER.get_dots(10..20));
+    assert_eq!(pair.find_deadline(), None);
+}
+
+#[test]
+fn heartbeats_of_another_boot_vouch_for_no_row() {
+    let mut pair = Pair::new();
+    let original_summary = pair.create_summary();
+    pair.restart_owner(0);
+    pair.process.boot = 7;
+    assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+    pair.replica.add_summary(Some(original_summary), 2 * DEADLINE);
+    assert_eq!(pair.find_deadline(), None);
+    assert_eq!(pair.send_heartbeat(3 * DEADLINE), Some(3 * DEADLINE));
+    pair.history.set_live_boot_id(7);
+    assert_eq!(pair.find_deadline(), None);
+}
+
+#[test]
+fn successor_without_a_stop_does_not_cancel_it() {
+    for is_lost in [false, true] {
+        let mut pair = Pair::new();
+        pair.commit_live_stop(10);
+        assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
+        pair.restart_owner(0);
+        assert_eq!(pair.send_heartbeat(2 * DEADLINE), Some(DEADLINE));
+        assert!(!pair.replica.take_overdue_orphans(DEADLINE - millis(1)));
+        if is_lost {
+            assert!(pair.replica.take_overdue_orphans(DEADLINE));
+        } else {
+            pair.deliver_live_stop(10);
+        }
+        assert_eq!(pair.find_deadline(), None);
+    }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::data::label::NodeId;
+use crate::identity::dots::WriterId;
 
 /// Names a region's members in ascending order of id, so that a position identifies a member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,20 +16,43 @@ pub struct RosterId {
     pub digest: u32,
 }
 
-/// What a member had committed at the time of a heartbeat.
+/// Names one process of a member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId {
+    /// The low bits of the hash of its host's boot ID.
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: u32,
+    /// The low bits of its incarnation.
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u32,
+}
+
+/// Names the dots that a process has below some version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryId {
+    /// Its last writer. Without `dot_hash`, the dots are that writer's base and all of its own.
+    pub writer: WriterId,
+    /// The hash of the dots, while they have a gap or include merged ones that the writer's base lacks.
+    pub dot_hash: Option<u32>,
+}
+
+/// What a process had committed at the time of a heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// No change from this version on has unrouted a row.
+    /// The process that has sent the heartbeat.
+    pub process: ProcessId,
+    /// Its dots below `stop_end`.
+    pub history: HistoryId,
+    /// No change from this version on has ended a route.
     pub stop_end: u64,
-    /// Counts, modulo 2^16 and from a random value, the transactions below `stop_end` that the process has flooded at the
-    /// priority of stops, and the bulk ones that have unrouted a row.
-    #[serde(with = "postcard::fixint::le")]
-    pub stop_count: u16,
-    /// Present for the first stops of a process, of which a receiver may have had no earlier summary.
+    /// Counts the transactions below `stop_end` that the process has flooded at the priority of stops, and the bulk ones
+    /// that have ended a route.
+    pub stop_count: u64,
+    /// Present for the first stops of a process, and the first after a merge. A receiver may have covered no earlier summary.
     pub origin: Option<StopOrigin>,
 }
 
-/// The stops of a [`Summary`], from the start of its process.
+/// The stops of a [`Summary`], from the start of its process or its last merge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopOrigin {
     /// The end of the stops that the process has not committed itself.

@@ -107,6 +107,8 @@ pub(crate) enum WriterEvent {
     RecoveryNeeded { peer: NodeId, seen: DotSet, request: PageRequest },
     /// A start has received the last reply of a recovery.
     RecoveryAnswered,
+    /// A merge has added changes of a peer to this node's rows.
+    Merged,
 }
 
 #[derive(Debug, Default)]
@@ -227,7 +229,12 @@ impl LocalWriter {
 
     /// Returns every published dot, including those that are still being applied.
     pub(crate) fn get_committed_coverage(&self, cx: &Context<'_>) -> DotSet {
-        let mut coverage = cx.replicas[cx.env.own_index].replica.get_seen().clone();
+        self.add_unapplied_dots(cx.replicas[cx.env.own_index].replica.get_seen())
+    }
+
+    /// Returns the union of this node's `applied` dots and the published ones that are still being applied.
+    pub(crate) fn add_unapplied_dots(&self, applied: &DotSet) -> DotSet {
+        let mut coverage = applied.clone();
         coverage.insert(self.get_committed_dots());
         coverage.insert_all(&self.log.unsynced_versions);
         coverage

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
-use zroute_table::State;
+use zroute_table::{Standing, State};
 
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
@@ -77,6 +77,8 @@ pub(super) struct Plan {
     has_limited_growth: bool,
     /// Some change unroutes a running row.
     unroutes_row: bool,
+    /// See [`TransactionHeader::replaces_route`].
+    replaces_route: bool,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
 }
@@ -307,9 +309,19 @@ impl LocalWriter {
             (old_row, _) => old_row.is_none(),
         };
         plan.is_limited |= is_limited;
-        plan.unroutes_row |= old_row.is_some_and(|(state, _)| state == State::Running as u8) && !change.is_routable();
+        if old_row.is_some_and(|(state, _)| state == State::Running as u8) {
+            plan.unroutes_row |= !change.is_routable();
+            plan.replaces_route = plan.replaces_route || (change.is_routable() && self.has_other_route(cx, change));
+        }
         plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
         plan.push_change(change, new);
+    }
+
+    /// Returns whether the latest row of `change.id` is current, and has another address or app than `change`.
+    fn has_other_route(&self, cx: &Context<'_>, change: &Change<'_>) -> bool {
+        self.find_latest_content(cx, change.id).zip(change.content).is_some_and(|((standing, old), new)| {
+            standing == Standing::Current && (old.address, old.app) != (new.address, new.app)
+        })
     }
 
     fn get_plan_base(&self, cx: &Context<'_>) -> PlanBase {
@@ -503,12 +515,9 @@ impl LocalWriter {
         self.queue_plan(cx, plan, commit_time_ms);
     }
 
-    fn queue_plan(
-        &mut self,
-        cx: &mut Context<'_>,
-        Plan { full_transactions, changes, rows, block, growth, is_limited, unroutes_row, has_health, .. }: Plan,
-        commit_time_ms: u64,
-    ) {
+    fn queue_plan(&mut self, cx: &mut Context<'_>, plan: Plan, commit_time_ms: u64) {
+        let Plan { full_transactions, changes, rows, block, growth, is_limited, replaces_route, has_health, .. } = plan;
+        let unroutes_row = plan.unroutes_row || replaces_route;
         if rows.is_empty() {
             return;
         }
@@ -526,13 +535,23 @@ impl LocalWriter {
         for (mut changes, block) in transactions.filter(|(changes, _)| changes.change_count > 0) {
             let (writer, first_version, change_count) =
                 (self.identity.writer, self.next_version, changes.change_count as u32);
-            let header = TransactionHeader { owner: cx.env.id, writer, first_version, change_count, commit_time_ms };
+            let header = TransactionHeader {
+                owner: cx.env.id,
+                writer,
+                first_version,
+                change_count,
+                commit_time_ms,
+                replaces_route,
+            };
             self.next_version = header.get_versions().end;
             let pieces = changes.flush_pieces();
             let encoded = header.finish_encoding(pieces, block);
             self.verdicts.push_changes(pieces, self.next_version, has_health);
             self.unapplied.push(PlannedTransaction { versions: header.get_dots(), changes: pieces.clone() });
             self.log.push(encoded, header, changes.into_stream(), !is_limited, unroutes_row);
+        }
+        if unroutes_row {
+            cx.replicas.get_table_writers_mut().stop_end = self.next_version;
         }
         self.record_assigned_versions(cx);
     }

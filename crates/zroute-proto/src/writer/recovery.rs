@@ -338,6 +338,7 @@ impl LocalWriter {
             self.identity.repairs = repairs;
         }
         self.end_writer(cx, false);
+        self.writer_events.push_back(WriterEvent::Merged);
         self.announce_dots(cx, new_dots);
     }
 }

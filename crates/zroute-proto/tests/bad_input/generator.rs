@@ -176,6 +176,7 @@ impl<'a> Generator<'a> {
             },
             change_count: if self.draw_is_invalid() { self.draw() } else { changes.len() as u32 },
             commit_time_ms: if self.draw_is_invalid() { self.draw_number() } else { self.draw::<u32>().into() },
+            replaces_route: self.draw(),
         };
         (header, encode_changes(&changes))
     }
@@ -303,7 +304,10 @@ impl<'a> Generator<'a> {
         let origin =
             StopOrigin { inherited_end: self.draw_number(), first_end: self.draw_number(), live_count: self.draw() };
         let origin = self.draw::<bool>().then_some(origin);
-        let summary = Summary { stop_end: self.draw_number(), stop_count: self.draw(), origin };
+        let process = ProcessId { boot: self.draw_below(3).into(), incarnation: self.draw_below(3).into() };
+        let history = HistoryId { writer: self.draw_record().id, dot_hash: self.draw::<bool>().then(|| self.draw()) };
+        let summary =
+            Summary { process, history, stop_end: self.draw_number(), stop_count: self.draw_number(), origin };
         let (first_position, summaries) = (self.draw_number() as u16, vec![(self.draw_below(4), summary)]);
         let (id, summary) = (self.draw_id(), self.draw::<bool>().then_some(summary));
         let sections = vec![

@@ -33,7 +33,15 @@ fn encode_invalid_transaction(peer: &zroute_proto::Node, change_count: u32) -> R
     let own = peer.get_member(NodeId::from_name(NAME)).context("the faulty peer is not its own member")?;
     let last = own.versions.iter_ranges().max_by_key(|range| range.end).context("the faulty peer has no writer")?;
     let (writer, first_version) = (last.writer, last.end);
-    Ok(TransactionHeader { owner: own.id, writer, first_version, change_count, commit_time_ms: 0 }.encode(&changes))
+    Ok(TransactionHeader {
+        owner: own.id,
+        writer,
+        first_version,
+        change_count,
+        commit_time_ms: 0,
+        replaces_route: false,
+    }
+    .encode(&changes))
 }
 
 fn create_first_write() -> Write {

@@ -7,6 +7,7 @@ use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::STABILITY_WINDOW;
 use crate::history::{Key, Setting, WriteOutcome, WriteRecord};
 use crate::view::OwnerView;
+use crate::workload::REVISIONS_PER_ROUTE;
 use crate::{FixedMap, HostIndex, Time};
 
 /// Time after an unmute by which an undisturbed fleet routes to the owner again.
@@ -71,8 +72,16 @@ fn may_lack_stop(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> 
                 || is_ambiguous && write.end_time > evidence.convergence_time
         })
     };
+    let may_replace_route = |key: Key, revision: usize| {
+        let is_acknowledged = |write: &WriteRecord| matches!(write.outcome, WriteOutcome::Acknowledged(_));
+        let mut earlier_revisions_of_route = revision - revision % REVISIONS_PER_ROUTE..revision;
+        revision >= REVISIONS_PER_ROUTE
+            && !earlier_revisions_of_route.any(|earlier| history.iter_writes(key, earlier).any(is_acknowledged))
+    };
     let is_overdue_stop = |write: &WriteRecord| {
-        let is_stop = |&(key, revision): &(Key, usize)| !history.keys[key].revisions[revision].is_running();
+        let is_stop = |&(key, revision): &(Key, usize)| {
+            !history.keys[key].revisions[revision].is_running() || may_replace_route(key, revision)
+        };
         write.end_time < evidence.now - MIN_STOP_DELAY && write.changes.iter().any(is_stop)
     };
     let mut writes = history.writes.iter().filter(|write| !matches!(write.outcome, WriteOutcome::Refused(_)));

@@ -11,7 +11,7 @@ use super::driver::{Driver, KEYS_PER_OWNER};
 use super::{PROPAGATION_LIMITS, SETTLING_TIME, TIME_STEP, configure_rank_order, get_node_id, measure_ordered_start};
 use crate::fleet::Fleet;
 use crate::trace::Tracer;
-use crate::workload::{MAX_PADDING_BYTES, format_id, push_row};
+use crate::workload::{MAX_PADDING_BYTES, format_id, get_address, push_row};
 use crate::{FleetOptions, HostIndex, REFERENCE_REGION_COUNT, Random, Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -130,7 +130,15 @@ pub fn measure_bulk_write(options: &BulkOptions, seed: u64) -> anyhow::Result<Bu
     let last_key = KEYS_PER_OWNER + TRANSACTION_BYTES * 4 / 3 / MAX_PADDING_BYTES;
     let mut builder = ChangeSetBuilder::default();
     for key in KEYS_PER_OWNER..=last_key {
-        push_row(&mut builder, key, 1, State::Running, usize::from(key == last_key), MAX_PADDING_BYTES, None)?;
+        push_row(
+            &mut builder,
+            key,
+            1,
+            State::Running,
+            (usize::from(key == last_key), get_address(key, 0)),
+            MAX_PADDING_BYTES,
+            None,
+        )?;
     }
     driver.submit_write(owner, Write::Changes(builder.finish()?));
     let (write_time, last_id) = (driver.fleet.now, format_id(last_key));

@@ -15,7 +15,7 @@ use super::record_pool::RecordPool;
 use super::waits::WaitRecorder;
 use crate::fleet::{Fleet, START_TIME};
 use crate::random_scenario::draw_skewed_index;
-use crate::workload::{APP_NAMES, push_row};
+use crate::workload::{APP_NAMES, get_address, push_row};
 use crate::{HostIndex, Random, Time, Traffic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -142,7 +142,15 @@ impl Driver {
         let mut builder = ChangeSetBuilder::default();
         let is_stop = self.stop_share > 0.0 && self.random.random::<f64>() < self.stop_share;
         let state = if is_stop { State::Stopped } else { State::Running };
-        push_row(&mut builder, key, self.write_count + 1, state, (owner + key) % APP_NAMES.len(), 0, None)?;
+        push_row(
+            &mut builder,
+            key,
+            self.write_count + 1,
+            state,
+            ((owner + key) % APP_NAMES.len(), get_address(key, 0)),
+            0,
+            None,
+        )?;
         self.submit_write(owner, Write::Changes(builder.finish()?));
         Ok(())
     }

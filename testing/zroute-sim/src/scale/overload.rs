@@ -16,7 +16,7 @@ use super::{SETTLING_TIME, configure_rank_order, measure_ordered_start, wait_for
 use crate::fleet::Fleet;
 use crate::network::AccessLinks;
 use crate::processor::Processor;
-use crate::workload::{APP_NAMES, push_row};
+use crate::workload::{APP_NAMES, get_address, push_row};
 use crate::{FleetOptions, HostIndex, Random, Topology};
 
 const TIME_STEP: Duration = Duration::from_millis(1);
@@ -129,7 +129,15 @@ fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64
         let (key, revision) = (driver.random.random_range(0..KEYS_PER_OWNER), driver.random.random_range(1..1 << 20));
         let mut builder = ChangeSetBuilder::default();
         let state = if driver.random.random_bool(STOP_SHARE) { State::Stopped } else { State::Running };
-        push_row(&mut builder, key, revision, state, (owner + key) % APP_NAMES.len(), PADDING_BYTES, None)?;
+        push_row(
+            &mut builder,
+            key,
+            revision,
+            state,
+            ((owner + key) % APP_NAMES.len(), get_address(key, 0)),
+            PADDING_BYTES,
+            None,
+        )?;
         let submit = if state == State::Stopped { Driver::submit_stop } else { Driver::submit_write };
         submit(driver, owner, Write::Changes(builder.finish()?));
         time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
@@ -143,7 +151,7 @@ fn submit_burst(driver: &mut Driver, owners: &[HostIndex], row_count: usize) -> 
         let mut builder = ChangeSetBuilder::default();
         for key in (index / owners.len() * BURST_TRANSACTION_ROWS..).take(BURST_TRANSACTION_ROWS) {
             let (revision, app) = (driver.random.random_range(1..1 << 20), (owner + key) % APP_NAMES.len());
-            push_row(&mut builder, key, revision, State::Running, app, PADDING_BYTES, None)?;
+            push_row(&mut builder, key, revision, State::Running, (app, get_address(key, 0)), PADDING_BYTES, None)?;
         }
         driver.submit_write(owner, Write::Changes(builder.finish()?));
     }

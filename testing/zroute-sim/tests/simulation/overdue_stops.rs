@@ -82,3 +82,40 @@ fn slow_bulk_write_that_unroutes_nothing_masks_no_owner_whose_stops_overtake_it(
     }
     Ok(())
 }
+
+/// Rewrites key 2 up to the revision before the one that gives it another address and app.
+fn prepare_new_route(simulation: &mut Simulation) -> TestResult {
+    (0..4).try_for_each(|_| simulation.start_instance(OWNER, 2).map(drop))?;
+    simulation.run_for(seconds(2.0))
+}
+
+#[test]
+fn new_address_inside_a_slow_bulk_write_ends_the_previous_fresh_route_in_five_seconds() -> TestResult {
+    for restarts_owner in [false, true] {
+        run_over_slow_link(|simulation| {
+            prepare_new_route(simulation)?;
+            commit_bulk_write(simulation, 2, State::Running)?;
+            if restarts_owner {
+                simulation.restart_agent(OWNER, DiskState::Current)?;
+            }
+            wait_until_unrouted(simulation, 2, seconds(5.0))?;
+            assert_bulk_write_is_in_transit(simulation);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn new_address_that_overtakes_a_slow_bulk_write_masks_no_owner() -> TestResult {
+    run_over_slow_link(|simulation| {
+        prepare_new_route(simulation)?;
+        commit_bulk_write(simulation, 3, State::Running)?;
+        let version = simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(7.0))?;
+        assert_bulk_write_is_in_transit(simulation);
+        assert!(OBSERVERS.iter().all(|observer| simulation.find_row(*observer, OWNER, 2).unwrap().version == version));
+        assert_no_flaps(simulation, &[]);
+        Ok(())
+    })
+}

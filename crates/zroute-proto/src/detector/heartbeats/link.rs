@@ -20,7 +20,7 @@ pub(super) const MIN_REPAIR_INTERVAL: Millis = 100;
 /// Replies on one link stay below this rate, since an overload makes all heartbeats overdue.
 const REPLY_BYTES_PER_MILLISECOND: usize = 8;
 /// The same for requested summaries, of which a start needs all.
-const SUMMARY_BYTES_PER_MILLISECOND: usize = 64;
+const SUMMARY_BYTES_PER_MILLISECOND: usize = 96;
 /// A reply with up to this many heartbeats has their summaries, which would delay a larger one.
 const MAX_SUMMARIZED_REPLIES: usize = 32;
 /// A request is repeated in each round, and holds for a little longer than one.

@@ -25,6 +25,7 @@ use self::clock::{HeartbeatTime, Millis, to_millis, to_time};
 use self::delay::merge_delays;
 pub(crate) use self::link::{Cadence, LinkRole, Scope};
 use self::link::{HeartbeatLink, MIN_REPAIR_INTERVAL, Poll};
+use self::summaries::MIN_TAG_INTERVAL;
 pub(crate) use self::suspension::SuspensionDetector;
 use self::table::{HeartbeatTable, NO_HEARTBEAT};
 use crate::data::label::NodeId;
@@ -70,6 +71,8 @@ enum Expectation {
 struct MemberState {
     /// The member's id and region, while it is in that region's roster.
     listing: Option<(NodeId, RegionIndex)>,
+    /// The low bits of the incarnation in its link record.
+    incarnation: u32,
     /// Since when the link map has had no working path to it. `Millis::MAX` while it has one.
     path_lost_at: Millis,
     /// Takes the place of an earlier heartbeat on this node. It is never sent.
@@ -77,13 +80,14 @@ struct MemberState {
 }
 
 const UNKNOWN_MEMBER: MemberState =
-    MemberState { listing: None, path_lost_at: NO_HEARTBEAT, presumed_at: NO_HEARTBEAT };
+    MemberState { listing: None, incarnation: 0, path_lost_at: NO_HEARTBEAT, presumed_at: NO_HEARTBEAT };
 
 /// What the detector needs to know of a member.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MemberInfo<'a> {
     pub index: OwnerIndex,
     pub id: NodeId,
+    pub incarnation: u64,
     pub region: RegionIndex,
     pub region_name: &'a str,
 }
@@ -93,6 +97,7 @@ pub(crate) struct Heartbeats {
     own_index: OwnerIndex,
     own_region: usize,
     own_tag: u8,
+    own_tag_changed_at: Millis,
     own_summary: Option<Summary>,
     table: HeartbeatTable,
     /// Indexed by owner index.
@@ -123,6 +128,7 @@ impl Heartbeats {
             own_index: own.index,
             own_region: own.region.0.into(),
             own_tag: initial_tag,
+            own_tag_changed_at: NO_HEARTBEAT,
             own_summary: None,
             table,
             members: Vec::new(),
@@ -163,6 +169,10 @@ impl Heartbeats {
         if previous_listing != Some(listing) {
             previous_listing.and_then(|(id, region)| self.table.remove_from_roster(id, region));
             self.table.insert_member(member.index, member.id, member.region, member.region_name);
+        }
+        let incarnation = member.incarnation as u32;
+        if std::mem::replace(&mut self.get_state_mut(member.index).incarnation, incarnation) != incarnation {
+            self.table.summaries.observe_process(member.index.0.into(), incarnation);
         }
         let expectation = match (is_dead, is_reachable) {
             (false, _) => Expectation::Alive,
@@ -250,10 +260,15 @@ impl Heartbeats {
     }
 
     pub(crate) fn record_own_heartbeat(&mut self, now: Time, summary: Summary) {
-        if self.own_summary.replace(summary) != Some(summary) {
-            self.own_tag = self.own_tag.wrapping_add(1);
+        let now = to_millis(now);
+        if self.own_summary != Some(summary) {
+            if now < self.own_tag_changed_at + MIN_TAG_INTERVAL {
+                return;
+            }
+            (self.own_summary, self.own_tag, self.own_tag_changed_at) =
+                (Some(summary), self.own_tag.wrapping_add(1), now);
         }
-        self.table.record_own_heartbeat(self.own_index, self.own_region, to_millis(now), (self.own_tag, summary));
+        self.table.record_own_heartbeat(self.own_index, self.own_region, now, (self.own_tag, summary));
     }
 
     /// Returns the other members whose heartbeats have named another summary since the last call, each with the time of
@@ -318,7 +333,7 @@ impl Heartbeats {
             let Some(clock) = link.get_packet_clock() else { continue };
             // Every batch has the sender's whole region, so one for each received packet would multiply at each level.
             self.has_parent_batch |= is_from_parent && !packet.is_continued;
-            let lacks_summary = self.table.merge_section(region, clock, section, |index, time| {
+            let lacks_summary = self.table.merge_section(now, region, clock, section, |index, time| {
                 if let HeartbeatTime::Claimed(alive_at) = time {
                     let Some(member) = self.members.get_mut(index).filter(|_| accepts_claims) else { return };
                     member.presumed_at = member.presumed_at.max(alive_at);

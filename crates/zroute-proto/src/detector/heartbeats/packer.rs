@@ -1,8 +1,9 @@
 //! The division of heartbeats into sections and datagrams.
 
 use super::table::{HeartbeatTable, NO_AGE};
+use crate::encoding::count_encoded_bytes;
 use crate::network::MAX_DATAGRAM_BYTES;
-use crate::wire::{Datagram, HeartbeatPacket, HeartbeatSection, NamedAge, StopOrigin, Summary};
+use crate::wire::{Datagram, HeartbeatPacket, HeartbeatSection, NamedAge, Summary};
 
 /// Heartbeats also cross a path that drops the largest datagrams, and so reveal the stops that it has dropped.
 const MAX_PACKET_BYTES: usize = 1060;
@@ -19,9 +20,7 @@ const _: () = assert!(MAX_PACKET_BYTES < MAX_DATAGRAM_BYTES && MAX_MEMBER_BYTES 
 
 /// Returns the bytes that `summary` adds to its member, with its offset.
 fn count_summary_bytes(summary: Option<Summary>) -> usize {
-    let count_bytes = |version: u64| 1 + version.max(1).ilog2() as usize / 7;
-    let count_origin_bytes = |origin: StopOrigin| 1 + count_bytes(origin.inherited_end) + count_bytes(origin.first_end);
-    summary.map_or(0, |summary| 4 + count_bytes(summary.stop_end) + summary.origin.map_or(0, count_origin_bytes))
+    summary.map_or(0, |summary| 1 + count_encoded_bytes(&summary))
 }
 
 /// Fills datagrams with sections.

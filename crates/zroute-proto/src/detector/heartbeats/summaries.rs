@@ -2,11 +2,25 @@
 //!
 //! Every age travels with a one-byte tag, which its member changes with its summary. The summary itself crosses a link
 //! once, or again on request. So liveness never waits for a summary, and a node knows when it lacks one.
+//!
+//! Two equal tags name one summary only if they are of one process and too close in time for the tag to have wrapped.
 
 use zroute_table::OwnerIndex;
 
 use super::clock::Millis;
 use crate::wire::Summary;
+
+/// A process changes its tag at most once in this time, and its heartbeat stands still until it may.
+pub(super) const MIN_TAG_INTERVAL: Millis = 100;
+/// So no tag repeats within this time.
+pub(super) const TAG_LIFETIME: Millis = 250 * MIN_TAG_INTERVAL;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Tag {
+    value: u8,
+    /// The link map has a newer process, which may have drawn the same value.
+    is_outdated: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Entry {
@@ -22,7 +36,7 @@ pub(super) type Change = (OwnerIndex, Millis);
 #[derive(Debug, Default)]
 pub(super) struct SummaryTable {
     /// Each packet reads these, so they are stored apart from `entries`. `None` for a member without a heartbeat.
-    tags: Vec<Option<u8>>,
+    tags: Vec<Option<Tag>>,
     entries: Vec<Entry>,
     changes: Vec<Change>,
 }
@@ -39,7 +53,14 @@ impl SummaryTable {
     }
 
     pub(super) fn get_tag(&self, index: usize) -> Option<u8> {
-        self.tags[index]
+        self.tags[index].map(|tag| tag.value)
+    }
+
+    /// Records that a member's link record has changed to the process `incarnation`.
+    pub(super) fn observe_process(&mut self, index: usize, incarnation: u32) {
+        if let (Some(tag), Some(summary)) = (&mut self.tags[index], &self.entries[index].summary) {
+            tag.is_outdated = summary.process.incarnation != incarnation;
+        }
     }
 
     pub(super) fn get_summary(&self, index: usize) -> Option<Summary> {
@@ -57,21 +78,23 @@ impl SummaryTable {
     }
 
     pub(super) fn set_summary(&mut self, index: usize, tag: u8, summary: Option<Summary>, revision: u64) {
-        (self.tags[index], self.entries[index]) = (Some(tag), Entry { summary, revision });
+        self.tags[index] = Some(Tag { value: tag, is_outdated: false });
+        self.entries[index] = Entry { summary, revision };
     }
 
-    /// Takes the tag and the summary of a heartbeat. Unless that `is_newer` than the member's previous one, of
-    /// `previous_time`, it can only supply a missing summary. Returns whether anything has changed.
+    /// Takes the tag and the summary of a heartbeat of `time`. Unless that is after the `previous_time` of its member, it
+    /// can only supply a missing summary. Returns whether anything has changed.
     #[inline]
     pub(super) fn merge_summary(
         &mut self,
         index: usize,
         (tag, summary): (u8, Option<Summary>),
-        is_newer: bool,
-        previous_time: Millis,
+        (time, previous_time): (Millis, Millis),
+        now: Millis,
         revision: u64,
     ) -> bool {
-        let is_new = if self.tags[index] == Some(tag) {
+        let (is_newer, may_have_wrapped) = (time > previous_time, time.min(previous_time) + TAG_LIFETIME <= now);
+        let is_new = if self.tags[index] == Some(Tag { value: tag, is_outdated: false }) && !may_have_wrapped {
             summary.is_some() && self.entries[index].summary.is_none_or(|held| is_newer && Some(held) != summary)
         } else {
             is_newer

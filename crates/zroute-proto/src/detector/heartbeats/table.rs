@@ -3,11 +3,14 @@
 //! Nodes do not share owner indexes. They do agree on a region's members except while one joins or is purged, so the
 //! order of ids serves as a dictionary that needs no state on a link.
 
+use std::borrow::Cow;
+
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{OwnerIndex, RegionIndex};
 
+use super::MAX_AGE;
 use super::clock::{HeartbeatTime, Millis, PacketClock};
-use super::summaries::SummaryTable;
+use super::summaries::{SummaryTable, TAG_LIFETIME};
 use crate::data::label::NodeId;
 use crate::wire::{HeartbeatSection, NamedAge, RosterId, Summary};
 
@@ -20,6 +23,10 @@ pub(super) const NO_AGE: u8 = u8::MAX;
 pub(super) const NO_HEARTBEAT: Millis = -(1 << 60);
 /// Bits of a request, which make it fit a datagram. In a larger region, positions share them.
 const MAX_REQUEST_BITS: usize = 8000;
+/// A roster remembers this many removed members, for the heartbeats of neighbors that still list them.
+const MAX_REMOVED_IDS: usize = 16;
+/// Stands for a removed member.
+const NO_INDEX: u16 = u16::MAX;
 
 #[derive(Debug, Default)]
 pub(super) struct Roster {
@@ -27,6 +34,8 @@ pub(super) struct Roster {
     /// In ascending order.
     ids: Vec<NodeId>,
     indexes: Vec<u16>,
+    /// The last one first.
+    removed_ids: Vec<NodeId>,
     /// [`HeartbeatTable::revision`] as of the last newer heartbeat of a member, and as of the last new tag or summary.
     pub revision: u64,
     pub summary_revision: u64,
@@ -70,6 +79,30 @@ impl Roster {
         self.indexes[position].into()
     }
 
+    /// Returns the owner index at each position of the roster `id`, if that is this one, this one before its last
+    /// removals, or this one without a member that `is_dead`. Nodes purge a member at different times.
+    fn resolve_indexes(&self, id: RosterId, is_dead: impl Fn(usize) -> bool) -> Option<Cow<'_, [u16]>> {
+        if id == self.id {
+            return Some(Cow::Borrowed(&self.indexes));
+        }
+        let mut digest = self.id.digest;
+        let restores_digest = |removed: &NodeId| {
+            digest = digest.wrapping_add(removed.0 as u32);
+            digest == id.digest
+        };
+        let members = self.ids.iter().copied().zip(self.indexes.iter().copied());
+        let members = if let Some(last) = self.removed_ids.iter().position(restores_digest) {
+            let mut members = Vec::from_iter(members.chain(self.removed_ids[..=last].iter().map(|id| (*id, NO_INDEX))));
+            members.sort_unstable();
+            members
+        } else {
+            let difference = self.id.digest.wrapping_sub(id.digest);
+            let purged = members.clone().find(|(id, index)| id.0 as u32 == difference && is_dead((*index).into()))?;
+            members.filter(|member| *member != purged).collect()
+        };
+        Some(members.into_iter().map(|(_, index)| index).collect())
+    }
+
     /// Returns the bitmap of the positions whose owner index satisfies `predicate`.
     pub(super) fn select_positions(&self, mut predicate: impl FnMut(usize) -> bool) -> Vec<u8> {
         let mut bits = Vec::new();
@@ -93,6 +126,7 @@ impl HeartbeatTable {
         self.rosters.resize_with(self.rosters.len().max(usize::from(region.0) + 1), Roster::default);
         let roster = &mut self.rosters[usize::from(region.0)];
         if let Err(position) = roster.ids.binary_search(&id) {
+            roster.removed_ids.retain(|removed| *removed != id);
             roster.ids.insert(position, id);
             roster.indexes.insert(position, index.0);
             let digest = roster.id.digest.wrapping_add(id.0 as u32);
@@ -111,7 +145,8 @@ impl HeartbeatTable {
     pub(super) fn remove_from_roster(&mut self, id: NodeId, region: RegionIndex) -> Option<usize> {
         let roster = self.rosters.get_mut(usize::from(region.0))?;
         let position = roster.ids.binary_search(&id).ok()?;
-        roster.ids.remove(position);
+        roster.removed_ids.truncate(MAX_REMOVED_IDS - 1);
+        roster.removed_ids.insert(0, roster.ids.remove(position));
         roster.id.digest = roster.id.digest.wrapping_sub(id.0 as u32);
         Some(roster.indexes.remove(position).into())
     }
@@ -148,12 +183,20 @@ impl HeartbeatTable {
     /// Calls `report` with the owner index and time of each, and of each claim for a member without a heartbeat.
     pub(super) fn merge_section(
         &mut self,
+        now: Millis,
         region: usize,
         clock: PacketClock<'_>,
         section: &HeartbeatSection<'_>,
         mut report: impl FnMut(usize, HeartbeatTime),
     ) -> bool {
-        let (roster, revision, mut lacks_summary) = (&mut self.rosters[region], self.revision + 1, false);
+        let (roster, revision, mut lacks_summary) = (&self.rosters[region], self.revision + 1, false);
+        let (mut has_new_time, mut has_new_summary) = (false, false);
+        let indexes = match section {
+            HeartbeatSection::Ages { roster: id, .. } => {
+                roster.resolve_indexes(*id, |index| self.alive_times[index] + MAX_AGE < now)
+            }
+            _ => None,
+        };
         let mut merge_age = |index: u16, age: u8, tag: u8, summary: Option<Summary>| {
             let (index, time) = (usize::from(index), clock.convert_age(decode_age(age)));
             let previous_time = self.alive_times[index];
@@ -162,25 +205,29 @@ impl HeartbeatTable {
                 HeartbeatTime::Claimed(_) if previous_time == NO_HEARTBEAT => report(index, time),
                 HeartbeatTime::Claimed(_) => {}
                 HeartbeatTime::Proven(alive_at) => {
-                    let is_newer = alive_at > previous_time;
-                    if is_newer {
-                        (self.alive_times[index], roster.revision) = (alive_at, revision);
+                    if alive_at > previous_time {
+                        (self.alive_times[index], has_new_time) = (alive_at, true);
                         report(index, time);
                     }
-                    if self.summaries.merge_summary(index, (tag, summary), is_newer, previous_time, revision) {
-                        (roster.revision, roster.summary_revision) = (revision, roster.summary_revision.max(revision));
-                    }
-                    lacks_summary |= self.summaries.get_tag(index) == Some(tag) && self.summaries.lacks_summary(index);
+                    has_new_summary |=
+                        self.summaries.merge_summary(index, (tag, summary), (alive_at, previous_time), now, revision);
+                    lacks_summary |= self.summaries.get_tag(index) == Some(tag)
+                        && self.summaries.lacks_summary(index)
+                        && now < alive_at + TAG_LIFETIME;
                 }
             }
         };
         match section {
-            HeartbeatSection::Ages { roster: id, first_position, ages, summaries } if *id == roster.id => {
-                let (indexes, mut summaries) =
-                    (roster.indexes.iter().skip(usize::from(*first_position)), summaries.iter().peekable());
+            HeartbeatSection::Ages { first_position, ages, summaries, .. } => {
+                let (indexes, mut summaries) = (
+                    indexes.as_deref().unwrap_or_default().iter().skip(usize::from(*first_position)),
+                    summaries.iter().peekable(),
+                );
                 for (offset, (index, [age, tag])) in indexes.zip(ages.as_chunks().0).enumerate() {
                     let summary = summaries.next_if(|(next_offset, _)| usize::from(*next_offset) == offset);
-                    merge_age(*index, *age, *tag, summary.map(|(_, summary)| *summary));
+                    if *index != NO_INDEX {
+                        merge_age(*index, *age, *tag, summary.map(|(_, summary)| *summary));
+                    }
                 }
             }
             HeartbeatSection::NamedAges { ages, .. } => {
@@ -192,7 +239,13 @@ impl HeartbeatTable {
             }
             _ => {}
         }
-        self.revision = self.revision.max(roster.revision);
+        let roster = &mut self.rosters[region];
+        if has_new_time || has_new_summary {
+            (self.revision, roster.revision) = (revision, revision);
+        }
+        if has_new_summary {
+            roster.summary_revision = roster.summary_revision.max(revision);
+        }
         lacks_summary
     }
 

@@ -32,7 +32,7 @@ fn get_index(observer: usize, member: usize) -> OwnerIndex {
 
 fn get_info(observer: usize, member: usize) -> MemberInfo<'static> {
     let id = NodeId::from_name(&format!("node-{member}"));
-    MemberInfo { index: get_index(observer, member), id, region: RegionIndex(0), region_name: "ams" }
+    MemberInfo { index: get_index(observer, member), id, incarnation: 0, region: RegionIndex(0), region_name: "ams" }
 }
 
 impl Line {
@@ -111,8 +111,13 @@ impl Line {
 
     /// Gives node 0 a current heartbeat of each member from `first_member` to `member_count`.
     fn add_remote_heartbeats(&mut self, first_member: usize, member_count: usize) {
+        self.add_remote_tags(first_member, member_count, Some(self.summary));
+    }
+
+    /// Like [`Self::add_remote_heartbeats`], with the `summary` that the packet has.
+    fn add_remote_tags(&mut self, first_member: usize, member_count: usize, summary: Option<Summary>) {
         let (now, tag) = (self.read_clock(0).as_millis() as u64, self.summary.stop_count as u8);
-        let create_age = |member| NamedAge { id: get_info(0, member).id, age: 0, tag, summary: Some(self.summary) };
+        let create_age = |member| NamedAge { id: get_info(0, member).id, age: 0, tag, summary };
         let (roster, ages) =
             (self.nodes[0].table.rosters[0].id, (first_member..member_count).map(create_age).collect());
         let packet = HeartbeatPacket {
@@ -188,7 +193,8 @@ fn summaries_cross_a_link_once_and_lost_ones_on_request() {
         }
         for round in 0..10 {
             if round == 5 {
-                line.summary = Summary { stop_end: u64::MAX, stop_count: 1, origin: Some(Default::default()) };
+                line.summary =
+                    Summary { stop_end: u64::MAX, stop_count: 1, origin: Some(Default::default()), ..line.summary };
             }
             line.add_remote_heartbeats(3, MEMBER_COUNT);
             line.run_for(millis(500));
@@ -295,4 +301,45 @@ fn batches_from_parents_are_relayed_at_a_bounded_rate() {
     line.now += 2 * STEP;
     line.run_node(0);
     assert_eq!(line.packets.len(), 2, "the deferred batch was not sent");
+}
+
+#[test]
+fn equal_tag_names_no_summary_after_it_may_have_wrapped_or_the_process_has_changed() {
+    for (elapsed, incarnation, is_known) in [(24_000, 0, true), (25_600, 0, false), (1000, 1, false)] {
+        let mut line = Line::new(1, 2, REGULAR);
+        line.add_remote_heartbeats(1, 2);
+        assert_eq!(line.nodes[0].take_summary_changes().count(), 1);
+        line.now += millis(elapsed);
+        line.nodes[0].update_member(MemberInfo { incarnation, ..get_info(0, 1) }, false, true);
+        line.add_remote_tags(1, 2, None);
+        let summaries = Vec::from_iter(line.nodes[0].take_summary_changes().map(|(_, _, summary)| summary));
+        assert_eq!(summaries, if is_known { vec![] } else { vec![None] });
+    }
+}
+
+#[test]
+fn tag_does_not_wrap_between_two_heartbeats() {
+    let mut node = Heartbeats::new(get_info(0, 0), 0);
+    node.record_own_heartbeat(Time::ZERO, Summary::default());
+    let first_tag = node.table.summaries.get_tag(0);
+    for stop_count in 1..25_000 {
+        node.record_own_heartbeat(millis(stop_count), Summary { stop_count, ..Summary::default() });
+        let named_count = node.table.summaries.get_summary(0).unwrap().stop_count;
+        assert_eq!(node.table.summaries.get_tag(0) == first_tag, named_count == 0, "at {stop_count} ms");
+        assert_eq!(node.get_heartbeat_age(millis(stop_count), OwnerIndex(0)), Some(millis(stop_count - named_count)));
+    }
+}
+
+#[test]
+fn heartbeats_in_flight_count_whichever_end_has_purged_a_member() {
+    for (node, purged_members) in [(0, [5].as_slice()), (1, &[5]), (1, &[5, 3, 9])] {
+        let mut line = Line::new(2, 40, REGULAR);
+        line.run_for(millis(2100));
+        purged_members.iter().for_each(|member| line.nodes[node].remove_member(get_index(node, *member)));
+        line.add_remote_heartbeats(20, 40);
+        // The first packet arrives before the sender can learn of the other roster.
+        line.run_for(millis(400) + STEP);
+        assert!((20..40).all(|member| line.get_lag(1, member) < millis(600)));
+        assert!((2..20).all(|member| line.get_lag(1, member) == Duration::MAX));
+    }
 }

@@ -34,7 +34,7 @@ pub(crate) const FORMAT_VERSION: u8 = 3;
 /// The sizes to which a [`SavedOwner`] and a [`NodeState`] are padded, so that a later one fits in their space on a full
 /// file system.
 pub(crate) const PADDED_OWNER_BYTES: usize = 64;
-pub(crate) const PADDED_NODE_BYTES: usize = 178;
+pub(crate) const PADDED_NODE_BYTES: usize = 186;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -51,6 +51,8 @@ pub(crate) struct TableWriters {
     pub min_repeat_version: Option<u64>,
     /// The [`WriterRecord::min_verified_version`](crate::identity::lineage::WriterRecord) of the next writer.
     pub min_verified_version: u64,
+    /// The end of the last transaction, committed or not, that ends a route.
+    pub stop_end: u64,
     /// No process of the table has reached the fleet, so the next one starts as if it had no table.
     pub is_unverified: bool,
 }

@@ -111,6 +111,7 @@ impl PeerState {
             first_version: last.end,
             change_count,
             commit_time_ms: 0,
+            replaces_route: false,
         }
     }
 }

@@ -145,9 +145,8 @@ fn clone_shows_a_stop_or_is_fenced_within_two_seconds_after_the_original_resumes
     assert!(!(is_serving && is_routed), "the clone has a fresh route 2 s after the stop");
 }
 
-/// The purge changes the region's roster, so each relay discards the heartbeats that are in flight to it (K521).
+/// The purge changes the region's roster, while heartbeats by the previous one are in flight to each relay (K521).
 #[test]
-#[should_panic(expected = "considers n3 dead or unknown")]
 fn purge_of_a_member_changes_no_route_over_two_delayed_hops() {
     let scenario = |simulation: &mut Simulation| {
         let region = list_ranked_hosts(simulation, 0);
