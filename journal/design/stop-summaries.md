@@ -45,6 +45,9 @@ The first summaries had only versions. Each row below was a wrong answer on a sl
 The simulator gave every revision of a row another address, which would now make all its changes stops. It now does so at every fourth, and its load generators never do.
 The lab's addresses still change with each write, so about four fifths of its changes are now stops, by calculation, against a third before.
 
+The new history made `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut` fail, with 1.52 copies. A node that is no hub followed a hint over the link with which it had probed the other
+region, while its parent was in a backoff. It now leaves such a link to the hubs for hints too, as it did for next hops.
+
 ## Heads
 
 A head needs one more field: the end of all committed versions, with `dot_hash` computed up to it. `find_complete_end` then tells whether a replica covers it, and the summary already names the process and the boot.

@@ -148,12 +148,17 @@ impl Synchronizer {
 
     fn find_preferred_source(&self, cx: &Context<'_>, index: OwnerIndex, fetch: &mut Fetch) -> Option<ConnectionId> {
         let next_hop = || self.find_owner_link(cx, index);
-        let is_usable_hint = |hint: &mut ConnectionId| {
-            let is_far_hint_useful = fetch.attempt_count >= 2 || !cx.topology.get_graph().is_reachable(index);
-            cx.links.get(*hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful))
+        let is_usable_hint = |hint: &ConnectionId| {
+            let is_far_hint_useful = || match fetch.attempt_count {
+                _ if !cx.topology.get_graph().is_reachable(index) => true,
+                0..2 => false,
+                2..=MAX_COORDINATED_ATTEMPT => !self.should_defer_to_parent(cx, fetch, *hint),
+                _ => true,
+            };
+            cx.links.get(*hint).is_some_and(|link| link.is_working && (link.is_in_region() || is_far_hint_useful()))
         };
-        if let Some(hint) = fetch.hint.take_if(is_usable_hint) {
-            return Some(hint);
+        if fetch.hint.as_ref().is_some_and(is_usable_hint) {
+            return fetch.hint.take();
         }
         let parent = cx.links.find_parent_link();
         if fetch.attempt_count == 1
