@@ -45,6 +45,9 @@ The first summaries had only versions. Each row below was a wrong answer on a sl
 The simulator gave every revision of a row another address, which would now make all its changes stops. It now does so at every fourth, and its load generators never do.
 The lab's addresses still change with each write, so about four fifths of its changes are now stops, by calculation, against a third before.
 
+A summary without stops grew from 8 to 24 bytes, and small replies repeated all of theirs. In `hosts_that_lose_only_their_own_region_stay_routed_through_few_links`, a link of 10 Mbit/s then had a
+queue of 4 s after the heal. Replies now have only the summaries of the last 9 s.
+
 The new history made `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut` fail, with 1.52 copies. A node that is no hub followed a hint over the link with which it had probed the other
 region, while its parent was in a backoff. It now leaves such a link to the hubs for hints too, as it did for next hops.
 
@@ -96,6 +99,9 @@ Simulated, one run each of `zroute-sim scale --nodes 300 --owners 300 --rank-ord
 | Heartbeat payload received while idle, kB/s | About 2.9, by that difference | 3.75 |
 | The same at 2,000 changes/s | Not measured; it did not depend on changes | 9.1, beside 532 of all traffic |
 | Death of a server; heal | 6.9 s; 1.6 s | 6.9 s; 1.6 s |
+
+With the process and the history in each summary, the same command with `--stop-share 0.25` gives 20.1 instead of 19.4 kB/s while idle, of which 4.06 instead of 3.75 are received heartbeats.
+At 2,000 changes/s it gives 582 instead of 568 kB/s, with 15.1 instead of 8.0 of heartbeats.
 
 ## Limits
 

@@ -21,7 +21,7 @@ pub(super) const MIN_REPAIR_INTERVAL: Millis = 100;
 const REPLY_BYTES_PER_MILLISECOND: usize = 8;
 /// The same for requested summaries, of which a start needs all.
 const SUMMARY_BYTES_PER_MILLISECOND: usize = 96;
-/// A reply with up to this many heartbeats has their summaries, which would delay a larger one.
+/// A reply with up to this many heartbeats has their recent summaries, which would delay a larger one.
 const MAX_SUMMARIZED_REPLIES: usize = 32;
 /// A request is repeated in each round, and holds for a little longer than one.
 const REQUEST_LIFETIME: Millis = 700;
@@ -70,6 +70,8 @@ pub(super) struct Poll<'a> {
     /// The overdue positions of each region, and whether any is new.
     pub overdue: &'a [Vec<u8>],
     pub has_overdue_grown: bool,
+    /// A neighbor that counts a member as alive has normally had its summaries up to this revision of the table.
+    pub settled_revision: u64,
     /// The ages of each region at `now`, which the first link that sends them encodes for all.
     pub ages: &'a [OnceCell<Vec<[u8; 2]>>],
 }
@@ -286,7 +288,8 @@ impl HeartbeatLink {
         let is_shared =
             |region| self.requests.get(&region).is_none_or(|request| request.roster == table.rosters[region].id);
         let replied_count = replies.iter().flat_map(|(_, ages)| ages).filter(|[age, _]| *age != NO_AGE).count();
-        let replied_revision = if replied_count <= MAX_SUMMARIZED_REPLIES { 0 } else { table.revision };
+        let replied_revision =
+            if replied_count <= MAX_SUMMARIZED_REPLIES { poll.settled_revision } else { table.revision };
         for (region, ages) in replies.iter().filter(|(region, _)| regular.iter().all(|(other, _)| other != region)) {
             packer.push_ages(table, *region, ages, is_shared(*region), replied_revision);
         }

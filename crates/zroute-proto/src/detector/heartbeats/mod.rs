@@ -109,6 +109,8 @@ pub(crate) struct Heartbeats {
     /// This node's stalls within [`MAX_AGE`], in order.
     stalls: VecDeque<Range<Millis>>,
     first_packet_at: Option<Millis>,
+    /// The time and the table's revision of each round, from the last one before [`MAX_AGE`] ago on.
+    round_revisions: VecDeque<(Millis, u64)>,
     /// The overdue positions of each region, when they were computed, and when they can next grow.
     overdue: Vec<Vec<u8>>,
     scanned_at: Millis,
@@ -136,6 +138,7 @@ impl Heartbeats {
             links: BTreeMap::new(),
             stalls: VecDeque::new(),
             first_packet_at: None,
+            round_revisions: [(NO_HEARTBEAT, 0)].into(),
             overdue: Vec::new(),
             scanned_at: NO_HEARTBEAT,
             next_overdue_at: Millis::MAX,
@@ -389,9 +392,25 @@ impl Heartbeats {
         let get_scan_time = |this: &Self| this.next_overdue_at.max(this.scanned_at + MIN_REPAIR_INTERVAL);
         let has_overdue_grown = (is_round || now >= get_scan_time(self)) && self.update_overdue(now);
         let mut deadline = get_scan_time(self);
+        self.round_revisions.extend(is_round.then_some((now, self.table.revision)));
+        while self.round_revisions.get(1).is_some_and(|(time, _)| time + MAX_AGE <= now) {
+            self.round_revisions.pop_front();
+        }
+        let (_, settled_revision) = self.round_revisions[0];
         let (own_region, overdue) = (self.own_region, self.overdue.as_slice());
         let ages = &vec![OnceCell::new(); self.table.rosters.len()];
-        let poll = Poll { now, slack, is_round, has_parent_batch, own_region, delay, overdue, has_overdue_grown, ages };
+        let poll = Poll {
+            now,
+            slack,
+            is_round,
+            has_parent_batch,
+            own_region,
+            delay,
+            overdue,
+            has_overdue_grown,
+            settled_revision,
+            ages,
+        };
         for (connection, role) in links {
             let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
             deadline = deadline.min(link.send_packets(&poll, role, &self.table, |packet| send(connection, packet)));
