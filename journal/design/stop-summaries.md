@@ -46,7 +46,7 @@ The simulator gave every revision of a row another address, which would now make
 The lab's addresses still change with each write, so about four fifths of its changes are now stops, by calculation, against a third before.
 
 A summary without stops grew from 8 to 24 bytes, and small replies repeated all of theirs. In `hosts_that_lose_only_their_own_region_stay_routed_through_few_links`, a link of 10 Mbit/s then had a
-queue of 4 s after the heal. Replies now have only the summaries of the last 9 s.
+queue of 4 s after the heal. Link records filled most of it, so the summaries' share is a guess. Replies now have only the summaries of the last 9 s, and the test passes.
 
 The new history made `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut` fail, with 1.52 copies. A node that is no hub followed a hint over the link with which it had probed the other
 region, while its parent was in a backoff. It now leaves such a link to the hubs for hints too, as it did for next hops.
