@@ -15,7 +15,7 @@ import sys
 import time
 
 from harness import IS_CONTROL, REQUEST_ERRORS, Fleet, make_upsert, report_result, wait_until
-from inspection import run_checked
+from inspection import is_dead, run_checked
 from lifecycle import make_clock_prefix
 from partitions import isolate_holder
 
@@ -28,10 +28,13 @@ with Fleet(4) as fleet:
     owner.simulate_reboot()
     fleet.cut_network([owner, witness])
     owner.command_prefix += [] if IS_CONTROL else make_clock_prefix(3600)
-    # Without its contacts the disk looks restored, so the start waits for a quorum.
+    # Without its contacts the disk looks restored.
     (owner.data_directory / "members.json").unlink()
+    wait_until(lambda: is_dead(witness, owner), 20, "the predecessor's death")
     owner.start([witness])
-    time.sleep(10)
+    wait_until(lambda: not is_dead(witness, owner), 20, "the end of the name check")
+    # A start beside one ready peer then waits 3 s for a majority.
+    time.sleep(1)
     assert not owner.is_ready()
     owner.simulate_reboot()
     isolate_holder(fleet, witness)

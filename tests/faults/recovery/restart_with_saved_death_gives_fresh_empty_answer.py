@@ -25,10 +25,13 @@ with Fleet(5) as fleet:
     owner.simulate_reboot()
     fleet.cut_network([owner, witness])
     owner.command_prefix += make_clock_prefix(3600)
-    # Without its contacts the disk looks restored, so the start waits for a quorum.
+    # Without its contacts the disk looks restored.
     (owner.data_directory / "members.json").unlink()
+    wait_until(lambda: is_dead(witness, owner), 20, "the predecessor's death")
     owner.start([witness])
-    time.sleep(10)
+    wait_until(lambda: not is_dead(witness, owner), 20, "the end of the name check")
+    # A start beside one ready peer then waits 3 s for a majority.
+    time.sleep(1)
     assert not owner.is_ready()
     owner.simulate_reboot()
     isolate_holder(fleet, witness)
