@@ -68,7 +68,7 @@ fn measure_call(writer: &mut Writer, mut call: impl FnMut(u64) -> bool) -> Resul
 
 fn main() -> Result<()> {
     println!(
-        "| Instances, owners, regions | No filter | Region | Release | Key | Key and release | Key, 8 routes | Id and region | No match |"
+        "| Instances, owners, regions | No filter | Region | Release | Key | Key and release | Key, 8 routes | Id and region | No match | 10 routes | 5% split | Overdue |"
     );
     for shape in SHAPES {
         let mut writer = create_table(shape)?;
@@ -78,7 +78,7 @@ fn main() -> Result<()> {
         };
         let all = Selection::default();
         let (release, absent) = (all.with_metadata(&[("release", "v2")]), all.with_metadata(&[("release", "v3")]));
-        let cases: [&mut dyn FnMut(u64) -> bool; 8] = [
+        let cases: [&mut dyn FnMut(u64) -> bool; 11] = [
             &mut |random| pick(all, random).flatten().is_some(),
             &mut |random| pick(all.with_region("r0"), random).flatten().is_some(),
             &mut |random| pick(release, random).flatten().is_some_and(is_new_release),
@@ -90,6 +90,9 @@ fn main() -> Result<()> {
             },
             &mut |random| pick(all.with_region("r0").with_id("00000000000000"), random) == Some(Some(0)),
             &mut |random| pick(absent, random) == Some(None),
+            &mut |random| pick(all.with_min_routes(10), random).flatten().is_some(),
+            &mut |random| pick(all.with_split("release", "v2", 5), random).flatten().is_some(),
+            &mut |random| pick(all.with_avoid_overdue(), random).flatten().is_some(),
         ];
         print!("| {shape:?} |");
         for call in cases {

@@ -31,8 +31,9 @@
 //! | Another one after a failed connection | [`Reader::pick_next`] |
 //! | Several instances with their metadata, nearest first | [`Reader::lookup`] |
 //! | The same without allocation, for one region or in a stable order | [`Reader::lookup_into`] |
-//! | Either, by region, ID or metadata, or in the order of a key | [`Reader::pick_selected`], [`Reader::lookup_selected_into`] |
+//! | Either, by region, ID, metadata or port, with a split or spillover, or in the order of a key | [`Reader::pick_selected`], [`Reader::lookup_selected_into`] |
 //! | The app of a `Host` header | [`Reader::resolve_host`] |
+//! | An instance to start, and the wait for its route | [`Reader::pick_startable`], [`Reader::wait_for_route`] |
 //! | Polling for changes | [`Reader::get_table_stamp`], [`Reader::get_app_stamp`] |
 //! | The apps | [`Reader::list_apps`] |
 //!
@@ -62,8 +63,8 @@ pub use error::{CapacityError, LookupError, OpenError};
 pub use layout::{ID_RANK_COUNT, boot_clock::read_boot_clock, compute_id_rank};
 pub use metadata::MetadataParts;
 pub use reader::{
-    AppName, Freshness, HostMatch, Instance, InstanceBuffer, InstanceRef, LastKnownReader, MAX_EXCLUDED_ROUTES, Order,
-    Query, Reader, Route, STALE_TIMEOUT, Scope, Selection,
+    AppChange, AppName, Freshness, HostMatch, Instance, InstanceBuffer, InstanceRef, LastKnownReader,
+    MAX_EXCLUDED_ROUTES, Order, Query, Reader, Route, STALE_TIMEOUT, Scope, Selection, Split,
 };
 pub use row::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MAX_REGIONS, MAX_ROWS, OwnerIndex, RegionIndex,

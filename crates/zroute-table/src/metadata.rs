@@ -29,6 +29,23 @@ fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..length.into())
 }
 
+/// Removes a postcard length from `bytes`.
+#[inline(always)]
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    let length;
+    (length, *bytes) = match **bytes {
+        [length @ ..0x80, ref rest @ ..] => (length.into(), rest),
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
+    Some(length)
+}
+
+/// Like `left == right`, without a call if the lengths or either end differ, as they mostly do.
+#[inline(always)]
+fn are_texts_equal(left: &[u8], right: &[u8]) -> bool {
+    left.len() == right.len() && left.last() == right.last() && left.first() == right.first() && left == right
+}
+
 impl<'a> MetadataParts<'a> {
     /// Splits `encoded` in constant time. Without a well-formed trailer, all of it is the map.
     #[inline]
@@ -84,6 +101,20 @@ impl<'a> MetadataParts<'a> {
     pub fn decode_map(self) -> BTreeMap<&'a str, &'a str> {
         // No bytes are the only content of a validated row that does not decode.
         postcard::from_bytes(self.map).unwrap_or_default()
+    }
+
+    /// Returns whether the map has `value` for `key`, without decoding it into a collection.
+    #[inline(always)]
+    pub fn has_entry(self, key: &str, value: &str) -> bool {
+        let mut rest = self.map;
+        let _entry_count = take_length(&mut rest);
+        let mut take_text = || take_length(&mut rest).and_then(|length| rest.split_off(..length));
+        while let Some((found_key, found_value)) = take_text().zip(take_text()) {
+            if are_texts_equal(found_value, value.as_bytes()) && are_texts_equal(found_key, key.as_bytes()) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Yields the hosts, which a validated row has in ascending order.

@@ -43,7 +43,8 @@ pub(crate) const TEMPLATES: usize = 13;
 pub(crate) const IS_CHANGING_TOPOLOGY: usize = 14;
 /// The [`RenewalClock`](super::boot_clock::RenewalClock) of [`RENEWAL_TIME`]. It is stored after that, and loaded before it.
 pub(crate) const RENEWAL_CLOCK: usize = 15;
-/// Counts the commits that changed routes. It has its own cache line, which lookups do not read.
+/// Counts the commits that changed routes. It has its own cache line, which picks do not read. It is also the futex
+/// of the readers that wait for a route.
 pub(crate) const COMMIT_SEQUENCE: usize = 16;
 /// [`WRITER_FORMAT_VERSION`], with the [`HostIndex`](super::hosts::HostIndex) if there is one. Format 2 has its record map here, so its writers refuse any later table.
 pub(crate) const WRITER_VERSION: usize = 17;

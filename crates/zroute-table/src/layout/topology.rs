@@ -21,7 +21,7 @@ pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {
     owners.offset.next_multiple_of(NAME_SLOT_WORDS) + owners.count + owner * NAME_SLOT_WORDS
 }
 
-/// The words of an owner that only writers read.
+/// The words of an owner that readers ignore, but for [`OVERDUE_FIELD`].
 #[derive(Clone, Copy)]
 pub(crate) enum OwnerField {
     /// Only writer formats 2 and 3 use it. Their rows below this version are of an earlier boot.
@@ -37,13 +37,17 @@ pub(crate) enum OwnerField {
     Journal,
     /// The [`Span`] of the journal's words within that block.
     JournalRange,
-    /// Only writer format 3 uses it.
+    /// Only writer format 3 uses it for that.
     LegacyCommittedMinRoutableVersion,
     CommittedWatermark,
     CommittedJournalRange,
     /// The [`Span`] of the bytes of [`Writer::grow_owner_words`](crate::Writer::grow_owner_words).
     SavedWords,
 }
+
+/// From writer format 4, this field has [`OVERDUE_VALUE`] while the owner is overdue. No version has that value.
+pub(crate) const OVERDUE_FIELD: OwnerField = OwnerField::LegacyCommittedMinRoutableVersion;
+pub(crate) const OVERDUE_VALUE: u64 = u64::MAX;
 
 pub(crate) const OWNER_FIELD_COUNT: usize = 11;
 /// Writer format 2 has only the fields before [`OwnerField::Journal`].

@@ -28,6 +28,8 @@ pub(super) struct Answer {
     pub(super) owners: Vec<AnswerOwner>,
     pub(super) regions: Vec<(Label, u8)>,
     pub(super) items: Vec<Item>,
+    /// The named port that the addresses are to have.
+    pub(super) port: Option<Label>,
 }
 
 pub(super) struct AnswerOwner {
@@ -57,6 +59,7 @@ impl Answer {
         self.owners.clear();
         self.regions.clear();
         self.items.clear();
+        self.port = None;
     }
 
     pub(super) fn copy_records(&mut self, snapshot: &Snapshot<'_>) -> ReadResult<()> {
@@ -80,7 +83,7 @@ impl Answer {
         let row = decode_record(words.as_flattened(), get_template);
         let owner = &self.owners[item.owner as usize];
         let (region, region_rank) = &self.regions[owner.region];
-        InstanceRef {
+        let instance = InstanceRef {
             id: row.id,
             node: owner.name.as_str(),
             region: region.as_str(),
@@ -88,8 +91,11 @@ impl Answer {
             address: row.address,
             weight: row.weight,
             version: row.version,
+            state: row.state,
             metadata: row.metadata,
-        }
+        };
+        let address = self.port.as_ref().and_then(|name| instance.find_port_address(name.as_str()));
+        InstanceRef { address: address.unwrap_or(instance.address), ..instance }
     }
 }
 
@@ -117,6 +123,7 @@ impl InstanceBuffer {
                 address: instance.address,
                 weight: instance.weight,
                 version: instance.version,
+                state: instance.state,
                 owner: owner.owner,
                 id: Label::new(instance.id).unwrap_or(Label::EMPTY),
                 node: owner.name,

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::random::generate_seed;
 use crate::{InstanceBuffer, LookupError, Query, Reader, Selection};
 
 /// What a lookup of a [`LastKnownReader`] has returned.
@@ -28,17 +29,19 @@ pub enum Freshness {
 pub struct LastKnownReader {
     table: Reader,
     is_published: Arc<AtomicBool>,
+    /// It is random, so that servers take different subsets of a large app.
+    order_key: [u8; 8],
 }
 
 impl LastKnownReader {
     /// Wraps a table that is published.
     pub fn new(table: Reader) -> Self {
-        Self { table, is_published: Arc::new(true.into()) }
+        Self { is_published: Arc::new(true.into()), ..Self::new_unpublished(table) }
     }
 
     /// Wraps a table whose stale answers are errors until [`Self::mark_published`].
     pub fn new_unpublished(table: Reader) -> Self {
-        Self { table, is_published: Arc::default() }
+        Self { table, is_published: Arc::default(), order_key: generate_seed().to_le_bytes() }
     }
 
     /// Returns the underlying reader.
@@ -84,6 +87,22 @@ impl LastKnownReader {
     ) -> Result<Freshness, LookupError<()>> {
         let selection = Selection::default().with_region(region).with_id(id);
         self.run_lookup(|| self.table.lookup_selected_into(app, &selection, usize::MAX, buffer))
+    }
+
+    /// Like [`Self::lookup_into`], for the instances that have the named `port`, in a stable order. Their addresses stay
+    /// their own: see [`InstanceRef::find_port_address`](crate::InstanceRef::find_port_address).
+    pub fn lookup_port_into(
+        &self,
+        app: &str,
+        port: &str,
+        Query { scope, limit, .. }: Query<'_>,
+        buffer: &mut InstanceBuffer,
+    ) -> Result<Freshness, LookupError<()>> {
+        let selection = Selection::default().with_port(port).with_key(&self.order_key);
+        self.run_lookup(|| {
+            let result = self.table.search_into(app, &selection, (scope, limit), usize::MAX, buffer);
+            result.unwrap_or(Err(LookupError::Corrupt))
+        })
     }
 
     fn run_lookup(&self, lookup: impl FnOnce() -> Result<(), LookupError<()>>) -> Result<Freshness, LookupError<()>> {

@@ -12,6 +12,7 @@ use crate::{
     error::{InvalidRead, ReadResult},
     label::{Label, fold_case},
     layout::{
+        directory::TrieKind,
         hash_label,
         trie::{Branch, Entry, FIRST_ID_LEVEL, Kind, LEVEL_COUNT, MIXED_OWNERS, Subtree, load_list},
     },
@@ -85,7 +86,7 @@ pub(super) fn fill_buffer(
     buffer: &mut InstanceBuffer,
 ) -> ReadResult<Certainty> {
     buffer.answer.clear();
-    let Some(root) = snapshot.find_root(app)? else { return snapshot.get_certainty_of_absence(app) };
+    let Some(root) = snapshot.find_root(app, TrieKind::Routes)? else { return snapshot.get_certainty_of_absence(app) };
     // The certainty of an answer does not depend on its limit.
     let probing_query = Query { limit: query.limit.max(1), ..query };
     let (_, certainty) = snapshot.select_routes(app, |snapshot| {

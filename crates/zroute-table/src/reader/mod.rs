@@ -13,6 +13,7 @@ mod snapshot;
 mod source;
 #[cfg(test)]
 mod tests;
+mod waiting;
 mod watcher;
 
 use std::{
@@ -33,12 +34,14 @@ pub use self::{
     lookup::{Order, Query, Scope},
     pick::MAX_EXCLUDED_ROUTES,
     route::{Instance, InstanceRef, Route},
-    selection::Selection,
+    selection::{Selection, Split},
+    waiting::AppChange,
 };
 use self::{
     random::{generate_seed, mix_bits},
     snapshot::{Certainty, Snapshot, begin_read, is_overtaken},
     source::{PathSource, remap_grown_table},
+    waiting::Waiters,
 };
 use crate::{
     LookupError, OpenError,
@@ -46,7 +49,7 @@ use crate::{
     label::fold_case,
     layout::{
         boot_clock::{RenewalClock, read_coarse_boot_clock_ms},
-        directory::{EMPTY_SLOT, decode_slot, iter_slots},
+        directory::{EMPTY_SLOT, TrieKind, decode_slot, iter_slots},
         header,
         record::Record,
         trie::{Key, Kind, Subtree},
@@ -69,6 +72,7 @@ pub struct Reader {
     current: Arc<ArcSwap<Memory>>,
     /// `None` for a reader from [`Writer::create_reader`](crate::Writer::create_reader).
     source: Option<Arc<PathSource>>,
+    waiters: Arc<Waiters>,
 }
 
 impl Reader {
@@ -80,11 +84,11 @@ impl Reader {
         let (source, current) = (Arc::new(source), Arc::new(ArcSwap::from_pointee(memory)));
         watcher::start_watcher(&source, current.clone())
             .map_err(|cause| OpenError::Io { path: source.path.clone(), cause })?;
-        Ok(Self { current, source: Some(source) })
+        Ok(Self { current, source: Some(source), waiters: Arc::default() })
     }
 
     pub(crate) fn attach(current: Arc<ArcSwap<Memory>>) -> Self {
-        Self { current, source: None }
+        Self { current, source: None, waiters: Arc::default() }
     }
 
     /// Picks an instance of `app` in the nearest region that has a routable one, with a probability in proportion to its
@@ -166,13 +170,17 @@ impl Reader {
 
     /// Like [`Self::get_table_stamp`], but it ignores changes to other apps' rows. It still changes with any owner's
     /// visibility and with the order of regions, unless the app has no running instance. It is stale if a lookup of the
-    /// app is.
+    /// app is. It covers neither startable instances nor which servers are overdue.
     pub fn get_app_stamp(&self, app: &str) -> Result<u64, LookupError<u64>> {
+        self.get_trie_stamp(app, TrieKind::Routes)
+    }
+
+    fn get_trie_stamp(&self, app: &str, kind: TrieKind) -> Result<u64, LookupError<u64>> {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
         let mut stamp = 0;
         let status = self.read_routes(|snapshot| {
-            let Some(subtree @ Subtree { link: root, .. }) = snapshot.find_root(app)? else {
+            let Some(subtree @ Subtree { link: root, .. }) = snapshot.find_root(app, kind)? else {
                 stamp = u64::from(snapshot.are_rows_missing() || snapshot.is_in_gap_list(app)?);
                 return snapshot.get_certainty_of_absence(app);
             };

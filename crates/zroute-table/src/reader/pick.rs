@@ -10,6 +10,7 @@ use super::{
     snapshot::{Certainty, RegionSubtree, Snapshot},
 };
 use crate::{
+    State,
     error::{InvalidRead, ReadResult},
     label::Label,
     layout::{
@@ -73,6 +74,7 @@ pub(super) fn load_route(
         address: record.load_address(),
         weight: record.header.get_weight(),
         version: record.words.load(VERSION_WORD)?,
+        state: State::Running,
         owner,
         id: Label::EMPTY,
         node: Label::EMPTY,
@@ -83,11 +85,20 @@ pub(super) fn load_route(
     snapshot.load_region_name(region, &mut route.region)
 }
 
-/// Draws one row by weight from a subtree that is not a root list. Returns `None` if its owner is not routable.
-pub(super) fn sample_entry(snapshot: &Snapshot<'_>, rows: RegionSubtree, random: u64) -> ReadResult<Option<Entry>> {
-    let pick = RegionPick { snapshot, region: rows.region, excluded: &[] };
-    let entry = pick.sample(rows.subtree, 1, reduce_to_range(random, rows.subtree.total.get_weight()))?;
-    Ok(entry.filter(|entry| snapshot.is_routable_in(entry.get_owner(), rows.region)))
+/// Returns the row at cumulative weight `target` in subtrees that have totals, or `None` if its owner is not routable.
+pub(super) fn sample_entry(
+    snapshot: &Snapshot<'_>,
+    pool: &[RegionSubtree],
+    mut target: u64,
+) -> ReadResult<Option<Entry>> {
+    for &RegionSubtree { region, subtree, .. } in pool {
+        let Some(rest) = target.checked_sub(subtree.total.get_weight()) else {
+            let entry = RegionPick { snapshot, region, excluded: &[] }.sample(subtree, 1, target)?;
+            return Ok(entry.filter(|entry| snapshot.is_routable_in(entry.get_owner(), region)));
+        };
+        target = rest;
+    }
+    Ok(None)
 }
 
 /// Returns the certainty of a lookup of all the routes below `root`.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Deref};
 
-use crate::{MetadataParts, label::Label};
+use crate::{MetadataParts, State, label::Label};
 
 /// A routable instance. It is a copy, so it stays valid however the table changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub struct Route {
     pub weight: u16,
     /// The owner's version of the row.
     pub version: u64,
+    /// [`State::Running`], unless the lookup was for [startable](crate::Selection::startable) instances.
+    pub state: State,
     pub(super) owner: u16,
     pub(super) id: Label,
     pub(super) node: Label,
@@ -49,7 +51,7 @@ impl Route {
     #[doc(hidden)]
     pub fn for_exclusion(owner: u16, node: &str, id: &str) -> Option<Self> {
         let (address, node, region) = (SocketAddr::from(([0; 4], 0)), Label::new(node)?, Label::EMPTY);
-        Some(Self { address, weight: 0, version: 0, owner, id: Label::new(id)?, node, region })
+        Some(Self { address, weight: 0, version: 0, state: State::Running, owner, id: Label::new(id)?, node, region })
     }
 }
 
@@ -96,6 +98,8 @@ pub struct InstanceRef<'a> {
     pub weight: u16,
     /// The owner's version of the row.
     pub version: u64,
+    /// See [`Route::state`].
+    pub state: State,
     /// The encoded metadata, hosts and ports; see [`Self::decode_metadata`] and [`MetadataParts`].
     pub metadata: &'a [u8],
 }
@@ -104,5 +108,10 @@ impl<'a> InstanceRef<'a> {
     /// Decodes the row's metadata.
     pub fn decode_metadata(&self) -> BTreeMap<&'a str, &'a str> {
         MetadataParts::split(self.metadata).decode_map()
+    }
+
+    /// Returns the address of the row's port `name`, if it has one.
+    pub fn find_port_address(&self, name: &str) -> Option<SocketAddr> {
+        MetadataParts::split(self.metadata).find_port(name).map(|port| SocketAddr::new(self.address.ip(), port))
     }
 }

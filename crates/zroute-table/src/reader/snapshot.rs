@@ -8,11 +8,15 @@ use crate::{
     label::{Label, is_stored_at},
     layout::{
         Span,
-        directory::find_slot,
+        directory::{TrieKind, find_slot},
         gaps::{GapList, decode_gap_entry},
         hash_label, header,
+        hosts::HostIndex,
         record::{Record, prefetch_record},
-        topology::{OwnerFilter, OwnerState, RegionEntry, get_name_slot, load_name},
+        topology::{
+            OVERDUE_FIELD, OVERDUE_VALUE, OwnerFilter, OwnerState, RegionEntry, get_name_slot, get_owner_fields,
+            load_name,
+        },
         trie::{Branch, Entry, Kind, Link, Subtree, load_list},
     },
     shared_memory::Words,
@@ -175,8 +179,8 @@ impl<'a> Snapshot<'a> {
         GapList::load(self.words).is_ok_and(|list| list.revision != self.gap_list.revision)
     }
 
-    pub(super) fn find_root(&self, app: &[u8]) -> ReadResult<Option<Subtree>> {
-        let root = find_slot(self.words, self.directory, hash_label(app, self.seed), |_, link| {
+    pub(super) fn find_root(&self, app: &[u8], kind: TrieKind) -> ReadResult<Option<Subtree>> {
+        let root = find_slot(self.words, self.directory, kind.convert_hash(hash_label(app, self.seed)), |_, link| {
             let root = self.load_root(link)?;
             Ok(self.load_first_record(link)?.has_app(app)?.then_some(root))
         })?;
@@ -227,6 +231,27 @@ impl<'a> Snapshot<'a> {
     #[inline]
     pub(super) fn is_routable_in(&self, owner: u16, region: u8) -> bool {
         self.get_routable_region(owner) == Some(region)
+    }
+
+    /// Returns the region of an owner with any visibility. A change of it invalidates the read.
+    pub(super) fn load_owner_region(&self, owner: u16) -> ReadResult<u8> {
+        let state = OwnerState(self.owner_states.load(usize::from(owner))?);
+        // The removal of an owner hides it first, and so changes the topology.
+        if state.0 == OwnerState::UNUSED.0 { Err(InvalidRead) } else { Ok(state.get_region()) }
+    }
+
+    pub(super) fn is_overdue(&self, owner: u16) -> bool {
+        let offset = get_owner_fields(self.owners, usize::from(owner)) + OVERDUE_FIELD as usize;
+        self.words.load(offset).is_ok_and(|value| value == OVERDUE_VALUE)
+            && self
+                .words
+                .load(header::WRITER_VERSION)
+                .map(HostIndex::strip_from)
+                .is_ok_and(|version| version == header::WRITER_FORMAT_VERSION)
+    }
+
+    pub(super) fn load_region_rank(&self, region: u8) -> ReadResult<u8> {
+        Ok(self.load_region(usize::from(region))?.rank)
     }
 
     #[inline(always)]

@@ -211,7 +211,9 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
     // The second time, every row gets the template.
     (0..2).for_each(|_| move_rows("first-app"));
     let result = reader.read(|snapshot| {
-        let root = snapshot.find_root(b"first-app")?.expect("the read is not repeated");
+        let root = snapshot
+            .find_root(b"first-app", crate::layout::directory::TrieKind::Routes)?
+            .expect("the read is not repeated");
         let record = snapshot.load_first_record(root.link)?;
         assert!(record.header.get_template().is_some());
         (0..10).for_each(|index| move_rows(&format!("other-app-{index}")));
@@ -223,7 +225,7 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
 /// Opens a reader whose thread never runs.
 fn open_without_watcher(path: &Path) -> Reader {
     let (source, memory) = super::PathSource::open(path).unwrap();
-    Reader { current: Arc::new(Arc::new(memory).into()), source: Some(Arc::new(source)) }
+    Reader { current: Arc::new(Arc::new(memory).into()), source: Some(Arc::new(source)), waiters: Arc::default() }
 }
 
 #[test]

@@ -16,6 +16,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering, fence},
     },
+    time::Duration,
 };
 
 use rustix::fs::{FallocateFlags, fallocate};
@@ -222,6 +223,18 @@ impl<'a> Words<'a> {
         self.0.iter().map(|word| word.load(Ordering::Relaxed))
     }
 
+    /// Sleeps until [`MemoryWriter::wake_readers`] for the word `index`, unless its low half differs from that of
+    /// `expected`. It may also return for no reason.
+    pub(crate) fn wait_for_wake(self, index: usize, expected: u64, timeout: Duration) {
+        let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
+        if let Some(word) = self.0.get(index) {
+            // SAFETY: the call only reads the aligned low half of `word`, and `timeout`.
+            unsafe {
+                libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAIT, expected as u32, &raw const timeout)
+            };
+        }
+    }
+
     /// Prefetches every cache line of a range.
     #[inline]
     pub(crate) fn prefetch_range(self, start: usize, word_count: usize) {
@@ -348,11 +361,45 @@ impl MemoryWriter {
         store_word(&self.get_words().0[index], value, Ordering::Release);
     }
 
+    /// Ends every [`Words::wait_for_wake`] for the word `index` of a file, in any process.
+    pub(crate) fn wake_readers(&self, index: usize) {
+        if self.0.get_file().is_some() {
+            // SAFETY: the call uses only the address of the word.
+            unsafe { libc::syscall(libc::SYS_futex, self.get_words().0[index].as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+        }
+    }
+
     #[inline]
     pub(crate) fn get_bytes(&self, start: usize, word_count: usize) -> &[u8] {
         let words = &self.get_words().0[start..start + word_count];
         // SAFETY: the range is in bounds. Stores need `&mut self`, so during this borrow other threads and processes
         // only load, and loads do not race with each other. (A successor's store to the header is never in a borrow.)
         unsafe { slice::from_raw_parts(words.as_ptr().cast(), size_of_val(words)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn writer_wakes_a_reader_with_a_read_only_mapping() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut writer = MemoryWriter::map_file(file.reopen().unwrap()).unwrap();
+        writer.grow(1).unwrap();
+        writer.publish(0, 7 << 32 | 1);
+        let memory = Memory::map_read_only(File::open(file.path()).unwrap()).unwrap();
+        let (start, timeout) = (std::time::Instant::now(), Duration::from_secs(60));
+        memory.get_words().wait_for_wake(0, 0, timeout);
+        let reader = thread::spawn(move || memory.get_words().wait_for_wake(0, 1, timeout));
+        thread::sleep(Duration::from_millis(50));
+        assert!(!reader.is_finished(), "the reader does not sleep");
+        while !reader.is_finished() {
+            writer.wake_readers(0);
+            thread::yield_now();
+        }
+        assert!(start.elapsed() < timeout);
     }
 }

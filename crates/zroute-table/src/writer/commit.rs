@@ -71,6 +71,7 @@ impl Writer {
             if self.reserve_words(0, 0, toggles.len() - removal_count, removal_count).is_err() {
                 separate_removals = extract_unpaired_removals(&mut toggles);
             }
+            let has_insertion = toggles.iter().any(|toggle| !toggle.is_removal);
             self.change_answers(|writer| {
                 writer.grow_directory(&toggles);
                 writer.apply_toggles(&mut toggles);
@@ -79,6 +80,9 @@ impl Writer {
                     writer.hosts.apply_changes(&mut writer.heap, &mut writer.rows.host_changes, writer.host_allowance);
                 }
             });
+            if has_insertion {
+                self.heap.memory.wake_readers(header::COMMIT_SEQUENCE);
+            }
         }
         for (offset, record) in self.rows.replaced_records.drain(..) {
             self.heap.retire(offset, record.get_word_count());
@@ -120,11 +124,17 @@ impl Writer {
 
     fn apply_toggles(&mut self, mut toggles: &mut [Toggle]) {
         while !toggles.is_empty() {
-            let last_hash = toggles[toggles.len().min(PREFETCH_BATCH_TOGGLES) - 1].app_hash;
+            let last_hash = toggles[toggles.len().min(PREFETCH_BATCH_TOGGLES) - 1].app_hash | 1;
             let (batch, rest) = toggles.split_at_mut(toggles.partition_point(|toggle| toggle.app_hash <= last_hash));
             self.prefetch_paths(&batch[..batch.len().min(MAX_PREFETCHED_TOGGLES)]).expect(VALID_TABLE);
-            for group in batch.chunk_by_mut(|left, right| left.app_hash == right.app_hash) {
-                self.update_apps(group);
+            for both_tries in batch.chunk_by_mut(|left, right| left.app_hash | 1 == right.app_hash | 1) {
+                let (even, odd) =
+                    both_tries.split_at_mut(both_tries.partition_point(|toggle| toggle.app_hash % 2 == 0));
+                // A row that moves between an app's tries is always in at least one.
+                let is_odd_first = !odd.is_empty() && even.iter().all(|toggle| toggle.is_removal);
+                for group in if is_odd_first { [odd, even] } else { [even, odd] } {
+                    self.update_apps(group);
+                }
             }
             toggles = rest;
         }

@@ -53,7 +53,7 @@ use crate::{
         boot_clock::{RenewalClock, get_boot_hash, read_boot_clock},
         header,
         record::{MAX_FIXED_WORDS, WRITER_ID_BYTES},
-        topology::OwnerField,
+        topology::{OVERDUE_FIELD, OVERDUE_VALUE, OwnerField},
     },
     shared_memory::WORD_BYTES,
 };
@@ -187,6 +187,16 @@ impl Writer {
     pub fn set_owner_visibility(&mut self, owner: OwnerIndex, visibility: OwnerVisibility) {
         self.rows.check_owner(owner);
         self.topology.set_owner_visibility(&mut self.heap, owner, visibility);
+    }
+
+    /// Decides at once whether [`Selection::avoid_overdue`](crate::Selection::avoid_overdue) applies to the owner.
+    pub fn set_owner_overdue(&mut self, owner: OwnerIndex, is_overdue: bool) {
+        let offset = self.get_field_offset(owner, OVERDUE_FIELD);
+        if (self.heap.memory.load(offset) == OVERDUE_VALUE) != is_overdue {
+            self.change_answers(|writer| {
+                writer.heap.memory.publish(offset, if is_overdue { OVERDUE_VALUE } else { 0 })
+            });
+        }
     }
 
     /// Returns the last value of [`Self::set_owner_visibility`].

@@ -501,3 +501,42 @@ fn kill_after_any_store_loses_nothing_while_gaps_open_and_close() {
         });
     }
 }
+
+#[test]
+fn app_that_wakes_or_is_suspended_is_never_unknown() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    let region = writer.add_region("region").unwrap();
+    let owner = writer.add_owner("node", region).unwrap();
+    writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+    let apps = ["a", "b", "c", "d", "e", "f"];
+    for state in [State::Suspended, State::Running, State::Suspended] {
+        for app in apps {
+            let (address, standing) = (([127, 0, 0, 1], 80).into(), Standing::Current);
+            let row = Row {
+                id: app,
+                app,
+                address,
+                state,
+                weight: 1,
+                metadata: &[],
+                health: &[],
+                version: 1,
+                writer_id: 0,
+                standing,
+                checksum: 0,
+            };
+            writer.upsert_row(owner, &row);
+        }
+        writer.commit();
+        let reader = writer.create_reader().unwrap();
+        STORE_HOOK.set(Some(Box::new(move || {
+            for app in apps {
+                let answers = [reader.pick(app, 0), reader.pick_startable(app, "", &[])];
+                assert!(
+                    answers.into_iter().any(|answer| answer.or_else(LookupError::into_last_known).unwrap().is_some())
+                );
+            }
+        })));
+    }
+    STORE_HOOK.set(None);
+}

@@ -11,6 +11,7 @@ mod hosts;
 mod id_ranks;
 mod incomplete;
 mod model;
+mod policy;
 #[path = "../../../../tests/support/process.rs"]
 mod process;
 mod restart;
@@ -18,3 +19,4 @@ mod routing;
 mod selection;
 mod stress;
 mod templates;
+mod waiting;

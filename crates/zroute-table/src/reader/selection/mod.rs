@@ -1,36 +1,44 @@
-//! Lookups and picks with filters or a key.
+//! Lookups and picks with filters, a policy or a key.
 
 mod filter;
 mod ranking;
+mod search;
 
-use std::cell::RefCell;
-
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use self::{
-    filter::RowFilter,
-    ranking::{Ranking, Scratch},
-};
+use self::search::Search;
 use super::{
     InstanceBuffer, MAX_EXCLUDED_ROUTES, Query, Reader, Route, Scope, attach_answer,
     buffer::{AnswerOwner, Item},
     exclusion::resolve_owners,
     pick::load_route,
-    random::{generate_seed, mix_bits},
-    snapshot::{Certainty, RegionSubtree, Snapshot},
-    with_thread_buffer,
+    random::generate_seed,
 };
 use crate::{
     LookupError,
-    error::ReadResult,
     label::{Label, fold_case},
-    layout::{
-        record::Record,
-        trie::{Entry, Subtree},
-    },
+    layout::record::Record,
 };
 
-/// Which of an app's instances a lookup may return, and in which order. The default is all of them, in random order.
+/// Divides an app's traffic between the instances that have a metadata entry and the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Split<'a> {
+    /// The key of the entry.
+    pub key: &'a str,
+    /// Its value.
+    pub value: &'a str,
+    /// The share of the instances that have it. A value above 100 counts as 100.
+    pub percent: u8,
+}
+
+impl<'a> Split<'a> {
+    /// Parses `KEY:VALUE:PERCENT`, such as `release:v2:5`. Only the value may contain a colon.
+    pub fn parse(text: &'a str) -> Option<Self> {
+        let (entry, percent) = text.rsplit_once(':')?;
+        let (key, value) = entry.split_once(':')?;
+        Some(Self { key, value, percent: percent.parse().ok().filter(|percent| *percent <= 100)? })
+    }
+}
+
+/// Which of an app's instances a lookup may return, and in which order. The default is all routes, in random order.
 ///
 /// ```
 /// let selection = zroute_table::Selection::default().with_metadata(&[("release", "v42")]).with_key("user-1017");
@@ -40,10 +48,23 @@ use crate::{
 pub struct Selection<'a> {
     /// Only instances in this region.
     pub region: Option<&'a str>,
+    /// Only instances in these regions, nearest first. An empty list admits none.
+    pub regions: Option<&'a [&'a str]>,
     /// Only instances with this ID. Each node has at most one.
     pub id: Option<&'a str>,
     /// Only instances whose metadata has all of these keys and values. Case matters.
     pub metadata: &'a [(&'a str, &'a str)],
+    /// Only instances with this named port. Their addresses then have its number.
+    pub port: Option<&'a str>,
+    /// The nearest regions count as one until they have this many admitted instances.
+    pub min_routes: usize,
+    /// First chooses a side, at random or by the key, and then the nearest region of that side. The answer has
+    /// instances of the other side only if the chosen one has none.
+    pub split: Option<Split<'a>>,
+    /// The instances of a server that has been silent for 3.5 s come last in their region.
+    pub avoid_overdue: bool,
+    /// The `starting` and `suspended` instances instead of the routes. The former come first in their region.
+    pub startable: bool,
     /// Orders each region's instances by this key. An instance is first for a share of the keys in proportion to its
     /// weight. The order depends only on the selection and on the routes' app, node, ID and weight, so all agents agree on it.
     ///
@@ -58,6 +79,11 @@ impl<'a> Selection<'a> {
         Self { region: Some(region), ..self }
     }
 
+    /// Sets [`Self::regions`].
+    pub fn with_regions(self, regions: &'a [&'a str]) -> Self {
+        Self { regions: Some(regions), ..self }
+    }
+
     /// Sets [`Self::id`].
     pub fn with_id(self, id: &'a str) -> Self {
         Self { id: Some(id), ..self }
@@ -68,13 +94,39 @@ impl<'a> Selection<'a> {
         Self { metadata, ..self }
     }
 
+    /// Sets [`Self::port`].
+    pub fn with_port(self, port: &'a str) -> Self {
+        Self { port: Some(port), ..self }
+    }
+
+    /// Sets [`Self::min_routes`].
+    pub fn with_min_routes(self, min_routes: usize) -> Self {
+        Self { min_routes, ..self }
+    }
+
+    /// Sets [`Self::split`].
+    pub fn with_split(self, key: &'a str, value: &'a str, percent: u8) -> Self {
+        Self { split: Some(Split { key, value, percent }), ..self }
+    }
+
+    /// Sets [`Self::avoid_overdue`].
+    pub fn with_avoid_overdue(self) -> Self {
+        Self { avoid_overdue: true, ..self }
+    }
+
+    /// Sets [`Self::startable`].
+    pub fn with_startable(self) -> Self {
+        Self { startable: true, ..self }
+    }
+
     /// Sets [`Self::key`].
     pub fn with_key(self, key: &'a (impl AsRef<[u8]> + ?Sized)) -> Self {
         Self { key: Some(key.as_ref()), ..self }
     }
 
-    fn needs_rows(&self) -> bool {
-        self.id.is_some() || !self.metadata.is_empty() || self.key.is_some()
+    /// Returns whether it sets more than [`Self::region`].
+    fn needs_search(&self) -> bool {
+        *self != Self { region: self.region, ..Self::default() }
     }
 }
 
@@ -90,25 +142,42 @@ impl Reader {
         random: u64,
         excluded: &[Route],
     ) -> Result<Option<Route>, LookupError<Option<Route>>> {
-        if selection.region.is_none() && !selection.needs_rows() || excluded.len() > MAX_EXCLUDED_ROUTES {
+        if selection.region.is_none() && !selection.needs_search() || excluded.len() > MAX_EXCLUDED_ROUTES {
             return self.pick_next(app, random, excluded);
         }
         let mut folded = None;
         let app = fold_case(app, &mut folded);
-        let random = random ^ (excluded.len() as u64) << 56;
         let mut route = None;
         let status = self.read_routes(|snapshot| {
             route = None;
             let mut storage = None;
             let excluded = resolve_owners(snapshot, excluded, &mut storage)?;
-            let search = Search { app, selection, excluded, random, limit: 1, max_visit_count: usize::MAX };
-            let outcome = search.run(snapshot, &mut |RegionSubtree { region, .. }, entries| {
-                let record = Record::load(snapshot.words, entries[0].get_offset())?;
-                load_route(snapshot, region, entries[0].get_owner(), record, &mut route)
+            let search =
+                Search { app, selection, scope: Scope::All, excluded, random, limit: 1, max_visit_count: usize::MAX };
+            let outcome = search.run(snapshot, &mut |entry| {
+                let (record, owner) = (Record::load(snapshot.words, entry.get_offset())?, entry.get_owner());
+                load_route(snapshot, snapshot.load_owner_region(owner)?, owner, record, &mut route)?;
+                if let Some(route) = &mut route {
+                    route.state = record.load_state()?;
+                    selection.port.map_or(Ok(()), |name| filter::load_port(record, name, &mut route.address))?;
+                }
+                Ok(())
             });
             outcome.map(|(_, certainty)| certainty)
         });
         attach_answer(status, route)
+    }
+
+    /// Picks a `starting` or `suspended` instance of a live, undrained server, in the nearest region that has one. All
+    /// proxies of a region that pass the same `key` get the same instance. Returns `None` if `app` cannot be started.
+    #[allow(clippy::result_large_err, reason = "boxing the last known route would allocate")]
+    pub fn pick_startable(
+        &self,
+        app: &str,
+        key: &(impl AsRef<[u8]> + ?Sized),
+        excluded: &[Route],
+    ) -> Result<Option<Route>, LookupError<Option<Route>>> {
+        self.pick_selected(app, &Selection::default().with_startable().with_key(key), 0, excluded)
     }
 
     /// Like [`Self::lookup_into`], for up to `limit` of the instances that `selection` admits, nearest region first.
@@ -132,28 +201,43 @@ impl Reader {
         max_visit_count: usize,
         buffer: &mut InstanceBuffer,
     ) -> Option<Result<(), LookupError<()>>> {
-        if !selection.needs_rows() {
+        if !selection.needs_search() {
             let scope = selection.region.map_or(Scope::All, Scope::Region);
             return Some(self.lookup_into(app, Query { limit, scope, ..Query::default() }, buffer));
         }
+        let result = self.search_into(app, selection, (Scope::All, limit), max_visit_count, buffer);
+        buffer.answer.port = selection.port.and_then(Label::new);
+        result
+    }
+
+    /// Like [`Self::try_lookup_selected_into`], within `scope`. The addresses keep their own ports.
+    pub(super) fn search_into(
+        &self,
+        app: &str,
+        selection: &Selection<'_>,
+        (scope, limit): (Scope<'_>, usize),
+        max_visit_count: usize,
+        buffer: &mut InstanceBuffer,
+    ) -> Option<Result<(), LookupError<()>>> {
         let mut folded = None;
-        let app = fold_case(app, &mut folded);
+        let (app, random) = (fold_case(app, &mut folded), generate_seed());
         // The certainty of an answer does not depend on its limit.
-        let search =
-            Search { app, selection, excluded: &[], random: generate_seed(), limit: limit.max(1), max_visit_count };
+        let search = Search { app, selection, scope, excluded: &[], random, limit: limit.max(1), max_visit_count };
         let (answer, mut is_complete) = (&mut buffer.answer, true);
         let result = self.read_routes(|snapshot| {
             answer.clear();
+            let mut previous_region = None;
             let certainty;
-            (is_complete, certainty) = search.run(snapshot, &mut |RegionSubtree { region, rank, .. }, entries| {
-                snapshot.load_region_name(region, &mut answer.regions.push_mut((Label::EMPTY, rank)).0)?;
-                for &entry in entries {
-                    answer.items.push(Item::new(entry, answer.owners.len()));
-                    let (owner, region) = (entry.get_owner(), answer.regions.len() - 1);
-                    let name = &mut answer.owners.push_mut(AnswerOwner { name: Label::EMPTY, owner, region }).name;
-                    snapshot.load_node_name(owner, name)?;
+            (is_complete, certainty) = search.run(snapshot, &mut |entry| {
+                let (owner, region) = (entry.get_owner(), snapshot.load_owner_region(entry.get_owner())?);
+                if previous_region.replace(region) != Some(region) {
+                    let name = &mut answer.regions.push_mut((Label::EMPTY, snapshot.load_region_rank(region)?)).0;
+                    snapshot.load_region_name(region, name)?;
                 }
-                Ok(())
+                answer.items.push(Item::new(entry, answer.owners.len()));
+                let owner =
+                    answer.owners.push_mut(AnswerOwner { name: Label::EMPTY, owner, region: answer.regions.len() - 1 });
+                snapshot.load_node_name(owner.owner, &mut owner.name)
             })?;
             answer.items.truncate(limit);
             answer.copy_records(snapshot)?;
@@ -163,66 +247,5 @@ impl Reader {
             answer.clear();
         }
         is_complete.then_some(result)
-    }
-}
-
-/// Receives the selected rows of one region, in order. There is at least one.
-type RegionHandler<'a> = dyn FnMut(RegionSubtree, &[Entry]) -> ReadResult<()> + 'a;
-
-struct Search<'a> {
-    app: &'a [u8],
-    selection: &'a Selection<'a>,
-    excluded: &'a [Route],
-    random: u64,
-    limit: usize,
-    max_visit_count: usize,
-}
-
-impl Search<'_> {
-    /// Also returns whether the search ended within `max_visit_count`.
-    fn run(&self, snapshot: &Snapshot<'_>, handle_region: &mut RegionHandler<'_>) -> ReadResult<(bool, Certainty)> {
-        thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::default());
-        let Some(root) = snapshot.find_root(self.app)? else {
-            return Ok((true, snapshot.get_certainty_of_absence(self.app)?));
-        };
-        with_thread_buffer(&SCRATCH, |scratch| {
-            let result = snapshot
-                .select_routes(self.app, |snapshot| self.search_regions(snapshot, root, scratch, handle_region));
-            scratch.release_excess_memory();
-            result.map(|(is_complete, certainty)| (is_complete.unwrap_or(true), certainty))
-        })
-    }
-
-    /// Returns `None` if no row matches, and otherwise whether the search ended within `max_visit_count`.
-    fn search_regions(
-        &self,
-        snapshot: &Snapshot<'_>,
-        root: Subtree,
-        scratch: &mut Scratch,
-        handle_region: &mut RegionHandler<'_>,
-    ) -> ReadResult<Option<bool>> {
-        let Some(filter) = RowFilter::new(self.selection, self.excluded) else { return Ok(None) };
-        let mut ranks = 0..usize::MAX;
-        if let Some(name) = self.selection.region {
-            let Some(rank) = snapshot.find_region_rank(fold_case(name, &mut None))? else { return Ok(None) };
-            ranks = usize::from(rank)..usize::from(rank) + 1;
-        }
-        let key = self.selection.key;
-        let seed = key.map_or_else(|| mix_bits(self.random), |key| xxh3_64_with_seed(key, xxh3_64(self.app)));
-        let mut ranking =
-            Ranking { snapshot, filter, scratch, seed, is_keyed: key.is_some(), visit_budget: self.max_visit_count };
-        let mut row_count = 0;
-        while row_count < self.limit
-            && let Some(next) = snapshot.find_next_region(root, ranks.start)?
-            && ranks.contains(&usize::from(next.rank))
-        {
-            let Some(entries) = ranking.rank_region(next, self.limit - row_count)? else { return Ok(Some(false)) };
-            if !entries.is_empty() {
-                row_count += entries.len();
-                handle_region(next, entries)?;
-            }
-            ranks.start = usize::from(next.rank) + 1;
-        }
-        Ok((row_count > 0).then_some(true))
     }
 }

@@ -1,4 +1,4 @@
-//! The first matching rows of one region in a weighted order: rendezvous hashing that can skip whole owners.
+//! The first matching rows of a pool of regions in a weighted order: rendezvous hashing that can skip whole owners.
 //!
 //! Each row has a score, an exponential variate with the row's weight as its rate, from a hash of the seed, the node's
 //! name and the ID. Lower scores come first. Nothing local to one table, such as an index or the trie's shape, enters it.
@@ -16,7 +16,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::filter::RowFilter;
+use super::filter::{MetadataBuffer, RowFilter};
 use crate::{
     error::{InvalidRead, ReadResult},
     label::Label,
@@ -31,7 +31,6 @@ use crate::{
         random::{mix_bits, reduce_to_range},
         snapshot::{RegionSubtree, Snapshot},
     },
-    shared_memory::WORD_BYTES,
 };
 
 /// Each seed has its own row count in this range above which scores are shifted, so that no single change moves all keys.
@@ -39,6 +38,9 @@ const SHIFT_THRESHOLDS: Range<u64> = 256..1024;
 /// Without a key, a search for up to this many rows first draws [`SAMPLES_PER_ROW`] random rows for each.
 const MAX_SAMPLED_ROWS: usize = 64;
 const SAMPLES_PER_ROW: usize = 32;
+/// The rows that are scored in one loop, and those that it requests from memory ahead of the current one.
+const SCAN_BATCH_ROWS: usize = 256;
+const PREFETCH_DISTANCE: usize = 12;
 
 /// The bits of a score that is not negative, which order as the score does.
 type Score = u64;
@@ -54,7 +56,7 @@ struct Group {
 #[derive(PartialEq, Eq)]
 enum Scoring {
     Unshifted,
-    /// Unshifted, and abandoned once `remaining_count` more rows have matched the filter's metadata.
+    /// Unshifted, and abandoned once `remaining_count` more rows have matched the filter's content.
     Counted {
         remaining_count: u64,
     },
@@ -92,7 +94,9 @@ pub(super) struct Scratch {
     region_rows: LowestRows,
     group_rows: LowestRows,
     entries: Vec<Entry>,
-    metadata: Vec<[u8; WORD_BYTES]>,
+    /// Rows of one owner that are yet to be scored.
+    pending: Vec<Entry>,
+    metadata: Box<MetadataBuffer>,
 }
 
 impl Scratch {
@@ -131,15 +135,73 @@ pub(super) struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    /// Returns the first `limit` matching rows in order, or `None` if that exceeds the budget.
-    pub(super) fn rank_region(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<Option<&[Entry]>> {
-        let is_complete = self.sample_rows(region, limit)? || self.score_rows(region, limit)?;
+    /// Returns the first `limit` matching rows of the regions `pool` in order, or `None` if that exceeds the budget.
+    pub(super) fn rank_pool(&mut self, pool: &[RegionSubtree], limit: usize) -> ReadResult<Option<&[Entry]>> {
+        let is_complete = self.sample_rows(pool, limit)? || self.score_rows(pool, limit)?;
         Ok(is_complete.then_some(&self.scratch.entries))
     }
 
+    /// Counts the matching rows of `region` up to `max_count`. Returns `None` if that exceeds the budget.
+    pub(super) fn count_rows(&mut self, region: RegionSubtree, max_count: usize) -> ReadResult<Option<usize>> {
+        let mut missing_count = max_count;
+        self.count_subtree(region.region, region.subtree, 1, &mut missing_count)?;
+        Ok((self.visit_budget > 0).then_some(max_count - missing_count))
+    }
+
+    /// Subtracts the matching rows of `subtree` from `missing_count`, until that or the budget is zero.
+    fn count_subtree(
+        &mut self,
+        region: u8,
+        subtree: Subtree,
+        level: usize,
+        missing_count: &mut usize,
+    ) -> ReadResult<()> {
+        let (words, is_mixed) = (self.snapshot.words, subtree.owner == MIXED_OWNERS);
+        if *missing_count == 0
+            || !self.spend_budget(1)
+            || !is_mixed && !self.snapshot.is_routable_in(subtree.owner, region)
+        {
+            return Ok(());
+        }
+        if !is_mixed && !self.filter.tests_content() && !self.filter.tests_identity(subtree.owner) {
+            *missing_count = missing_count.saturating_sub(subtree.total.get_row_count());
+            return Ok(());
+        }
+        match subtree.link.get_kind() {
+            Kind::Record => {
+                let record = Record::load(words, subtree.link.get_offset())?;
+                *missing_count -= usize::from(self.filter.matches_row(record, &mut self.scratch.metadata)?);
+            }
+            Kind::List => {
+                let mut entries = load_list(words, subtree.link)?.iter().map(Entry);
+                if self.filter.tests_content() {
+                    entries.clone().for_each(|entry| prefetch_record(words, entry.get_offset()));
+                }
+                entries.try_for_each(|entry| self.count_subtree(region, entry.to_subtree(), level, missing_count))?;
+            }
+            Kind::Branch => {
+                self.snapshot.validate()?;
+                let branch = Branch::load(words, subtree.link, level)?;
+                for index in 0..branch.len() {
+                    if *missing_count > 0 {
+                        self.count_subtree(region, branch.load_child(index)?, level + 1, missing_count)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_owner_in_tier(&self, owner: u16) -> bool {
+        self.filter.tier.is_overdue.is_none_or(|is_overdue| self.snapshot.is_overdue(owner) == is_overdue)
+    }
+
     /// Draws rows by weight, which is faster than scoring them if many match. Returns whether it found `limit` rows.
-    fn sample_rows(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<bool> {
-        let row_count = region.subtree.total.get_row_count();
+    fn sample_rows(&mut self, pool: &[RegionSubtree], limit: usize) -> ReadResult<bool> {
+        let total = pool.iter().fold(Total::default(), |total, region| total + region.subtree.total);
+        // A root that is no branch stands for each of its regions, and that of a list has no total.
+        let has_totals = pool.len() == 1 || pool[0].subtree.link.0 != pool[1].subtree.link.0;
+        let row_count = if has_totals { total.get_row_count() } else { 0 };
         if self.is_keyed || self.filter.id.is_some() || limit > MAX_SAMPLED_ROWS.min(row_count) {
             return Ok(false);
         }
@@ -148,13 +210,16 @@ impl Ranking<'_> {
         for _ in 0..row_count.min(limit * SAMPLES_PER_ROW).min(self.visit_budget) {
             self.visit_budget -= 1;
             random = mix_bits(random);
-            let Some(entry) = sample_entry(self.snapshot, region, random)? else { continue };
-            let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
-            record.load_id(&mut id)?;
-            let Scratch { entries, metadata, .. } = self.scratch;
-            if !entries.contains(&entry) && self.filter.matches_row(record, &id, metadata)? {
-                entries.push(entry);
-                if entries.len() == limit {
+            let Some(entry) = sample_entry(self.snapshot, pool, reduce_to_range(random, total.get_weight()))? else {
+                continue;
+            };
+            let record = Record::load(self.snapshot.words, entry.get_offset())?;
+            if self.is_owner_in_tier(entry.get_owner())
+                && !self.scratch.entries.contains(&entry)
+                && self.filter.matches_row(record, &mut self.scratch.metadata)?
+            {
+                self.scratch.entries.push(entry);
+                if self.scratch.entries.len() == limit {
                     return Ok(true);
                 }
             }
@@ -163,9 +228,9 @@ impl Ranking<'_> {
     }
 
     /// Returns whether the budget sufficed.
-    fn score_rows(&mut self, region: RegionSubtree, limit: usize) -> ReadResult<bool> {
+    fn score_rows(&mut self, pool: &[RegionSubtree], limit: usize) -> ReadResult<bool> {
         self.scratch.groups.clear();
-        self.collect_groups(region.region, region.subtree, 1)?;
+        pool.iter().try_for_each(|region| self.collect_groups(region.region, region.subtree, 1))?;
         if !self.spend_budget(self.scratch.groups.len()) {
             return Ok(false);
         }
@@ -176,7 +241,7 @@ impl Ranking<'_> {
         if row_count as u64 <= threshold || self.filter.id.is_some() {
             return self.score_groups(limit, &mut Scoring::Unshifted);
         }
-        if self.is_keyed && self.filter.has_metadata() {
+        if self.is_keyed && self.filter.tests_content() {
             let mut scoring = Scoring::Counted { remaining_count: threshold + 1 };
             let is_complete = self.score_groups(limit, &mut scoring)?;
             if !scoring.is_exhausted() {
@@ -193,9 +258,13 @@ impl Ranking<'_> {
         queue.clear();
         region_rows.0.clear();
         for (index, Group { subtree, .. }) in groups.iter().enumerate() {
-            let mut node = Label::EMPTY;
-            self.snapshot.load_node_name(subtree.owner, &mut node)?;
-            let owner_hash = xxh3_64_with_seed(node.as_bytes(), self.seed);
+            let owner_hash = if self.is_keyed {
+                let mut node = Label::EMPTY;
+                self.snapshot.load_node_name(subtree.owner, &mut node)?;
+                xxh3_64_with_seed(node.as_bytes(), self.seed)
+            } else {
+                mix_bits(!self.seed ^ u64::from(subtree.owner))
+            };
             let bound = if is_shifted { compute_score(owner_hash, subtree.total.get_weight()) } else { 0.0 };
             queue.push(Reverse((bound.to_bits(), index, owner_hash)));
         }
@@ -206,7 +275,12 @@ impl Ranking<'_> {
             self.scratch.group_rows.0.clear();
             let owner = group.subtree.owner;
             let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score: f64::INFINITY };
+            self.scratch.pending.clear();
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
+                return Ok(false);
+            }
+            self.score_pending_rows(&mut scan)?;
+            if scan.scoring.is_exhausted() {
                 return Ok(false);
             }
             let Scratch { group_rows, region_rows, .. } = self.scratch;
@@ -224,13 +298,15 @@ impl Ranking<'_> {
     }
 
     fn spend_budget(&mut self, visit_count: usize) -> bool {
-        self.visit_budget.checked_sub(visit_count).map(|rest| self.visit_budget = rest).is_some()
+        let is_sufficient = visit_count <= self.visit_budget;
+        self.visit_budget = self.visit_budget.saturating_sub(visit_count);
+        is_sufficient
     }
 
-    /// Finds the routable owners.
+    /// Finds the routable owners of the tier.
     fn collect_groups(&mut self, region: u8, subtree: Subtree, level: usize) -> ReadResult<()> {
         if subtree.owner != MIXED_OWNERS {
-            if self.snapshot.is_routable_in(subtree.owner, region) {
+            if self.snapshot.is_routable_in(subtree.owner, region) && self.is_owner_in_tier(subtree.owner) {
                 self.snapshot.prefetch_owner(subtree.owner);
                 self.scratch.groups.push(Group { subtree, level });
             }
@@ -239,7 +315,7 @@ impl Ranking<'_> {
             while let Some(owner) = entries.peek().map(|entry| entry.get_owner()) {
                 let owned = std::iter::from_fn(|| entries.next_if(|entry| entry.get_owner() == owner));
                 let total = owned.fold(Total::default(), |total, entry| total + entry.to_subtree().total);
-                if self.snapshot.is_routable_in(owner, region) {
+                if self.snapshot.is_routable_in(owner, region) && self.is_owner_in_tier(owner) {
                     self.scratch.groups.push(Group { subtree: Subtree { owner, total, ..subtree }, level });
                 }
             }
@@ -255,20 +331,18 @@ impl Ranking<'_> {
         Ok(())
     }
 
-    /// Scores the owner's rows in `subtree`, or with an ID only those on its path. Returns like [`Self::score_groups`].
+    /// Scores the owner's rows in `subtree`, or with an ID only those on its path. The last ones stay pending.
+    /// Returns like [`Self::score_groups`].
     fn scan_rows(&mut self, scan: &mut GroupScan<'_>, subtree: Subtree, level: usize) -> ReadResult<bool> {
         let words = self.snapshot.words;
         if subtree.link.get_kind() != Kind::Branch && !self.spend_budget(subtree.total.get_row_count()) {
             return Ok(false);
         }
         match subtree.link.get_kind() {
-            Kind::Record => self.score_row(scan, subtree.to_entry())?,
+            Kind::Record => self.scratch.pending.push(subtree.to_entry()),
             Kind::List => {
-                let owner = scan.owner;
                 let entries = load_list(words, subtree.link)?.iter().map(Entry);
-                let mut entries = entries.filter(|entry| entry.get_owner() == owner);
-                entries.clone().for_each(|entry| prefetch_record(words, entry.get_offset()));
-                entries.try_for_each(|entry| self.score_row(scan, entry))?;
+                self.scratch.pending.extend(entries.filter(|entry| entry.get_owner() == scan.owner));
             }
             Kind::Branch => {
                 self.snapshot.validate()?;
@@ -280,6 +354,7 @@ impl Ranking<'_> {
                 } else if subtree.total.get_row_count() > self.visit_budget {
                     return Ok(false);
                 }
+                children.clone().try_for_each(|index| branch.load_child(index).map(|child| child.prefetch(words)))?;
                 for index in children {
                     if !self.scan_rows(scan, branch.load_child(index)?, level + 1)? {
                         return Ok(false);
@@ -287,32 +362,41 @@ impl Ranking<'_> {
                 }
             }
         }
+        if self.scratch.pending.len() >= SCAN_BATCH_ROWS {
+            self.score_pending_rows(scan)?;
+        }
         Ok(!scan.scoring.is_exhausted())
     }
 
-    #[inline]
-    fn score_row(&mut self, scan: &mut GroupScan<'_>, entry: Entry) -> ReadResult<()> {
-        let (record, mut id) = (Record::load(self.snapshot.words, entry.get_offset())?, Label::EMPTY);
-        let Scratch { group_rows, metadata, .. } = self.scratch;
-        if let Scoring::Counted { remaining_count } = scan.scoring {
-            if !self.filter.matches_metadata(record, metadata)? {
-                return Ok(());
+    fn score_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
+        let (words, Scratch { pending, group_rows, metadata, .. }) = (self.snapshot.words, &mut *self.scratch);
+        pending.iter().take(PREFETCH_DISTANCE).for_each(|entry| prefetch_record(words, entry.get_offset()));
+        for (index, &entry) in pending.iter().enumerate() {
+            pending.get(index + PREFETCH_DISTANCE).inspect(|next| prefetch_record(words, next.get_offset()));
+            let record = Record::load(words, entry.get_offset())?;
+            if let Scoring::Counted { remaining_count } = scan.scoring {
+                if !self.filter.matches_content(record, metadata)? {
+                    continue;
+                }
+                *remaining_count = remaining_count.saturating_sub(1);
             }
-            *remaining_count = remaining_count.saturating_sub(1);
+            // Only the order of a key must be the same in every table.
+            let hash = if self.is_keyed {
+                let mut id = Label::EMPTY;
+                record.load_id(&mut id)?;
+                xxh3_64_with_seed(id.as_bytes(), scan.owner_hash)
+            } else {
+                mix_bits(scan.owner_hash ^ entry.0)
+            };
+            let estimate = estimate_score(hash, entry.get_weight());
+            if estimate < scan.lowest_score {
+                scan.lowest_score = scan.lowest_score.min(compute_score(hash, entry.get_weight()));
+            }
+            if group_rows.admits_score(estimate, scan.limit) && self.filter.matches_row(record, metadata)? {
+                group_rows.insert_row(compute_score(hash, entry.get_weight()), entry, scan.limit);
+            }
         }
-        record.load_id(&mut id)?;
-        if self.filter.id.as_ref().is_some_and(|expected| *expected != id) {
-            return Ok(());
-        }
-        let hash = xxh3_64_with_seed(id.as_bytes(), scan.owner_hash);
-        if !group_rows.admits_score(estimate_score(hash, entry.get_weight()), scan.limit) {
-            return Ok(());
-        }
-        let score = compute_score(hash, entry.get_weight());
-        scan.lowest_score = scan.lowest_score.min(score);
-        if group_rows.admits_score(score, scan.limit) && self.filter.matches_row(record, &id, metadata)? {
-            group_rows.insert_row(score, entry, scan.limit);
-        }
+        pending.clear();
         Ok(())
     }
 }

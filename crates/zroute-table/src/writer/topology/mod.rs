@@ -296,6 +296,7 @@ impl Topology {
         self.finish_change(heap);
         self.regions[region].owner_counts[state.get_visibility() as usize] -= 1;
         self.publish_region_flags(heap, region);
+        heap.memory.wake_readers(header::COMMIT_SEQUENCE);
     }
 
     /// Changes the region of a hidden owner.
