@@ -5,38 +5,69 @@
 
 #define GO_MAX_METADATA_ENTRIES 64
 
-/* The parameters of a query. `text` has each metadata key and value in turn, and `lengths` their lengths. */
-#define GO_QUERY_PARAMETERS \
-    _GoString_ region, _GoString_ id, _GoString_ key, const char *text, const size_t *lengths, size_t entry_count
+/* A query without pointers. Its strings are consecutive in a separate text: the six of `lengths`, and then each metadata
+ * key and value. */
+typedef struct go_query {
+    /* Of the region, id, key, regions, port and split. */
+    size_t lengths[6];
+    size_t min_routes;
+    uint64_t flags;
+    size_t entry_count;
+    uint32_t entry_lengths[GO_MAX_METADATA_ENTRIES][2];
+} go_query;
 
 static inline zroute_string go_wrap_string(_GoString_ text) {
     return (zroute_string){_GoStringPtr(text), _GoStringLen(text)};
 }
 
-static inline zroute_query go_create_query(GO_QUERY_PARAMETERS, zroute_metadata_entry *entries) {
-    for (size_t index = 0; index < entry_count; index++) {
-        const size_t key_length = lengths[2 * index], value_length = lengths[2 * index + 1];
-        entries[index] = (zroute_metadata_entry){{text, key_length}, {text + key_length, value_length}};
-        text += key_length + value_length;
+static inline zroute_string go_take_string(const char **text, size_t length) {
+    *text += length;
+    return (zroute_string){*text - length, length};
+}
+
+static inline zroute_query go_create_query(const go_query *flat, const char *text, zroute_metadata_entry *entries) {
+    zroute_query query = zroute_create_query();
+    zroute_string *const fields[] = {&query.region, &query.id, &query.key, &query.regions, &query.port, &query.split};
+    for (size_t index = 0; index < sizeof fields / sizeof fields[0]; index++) {
+        *fields[index] = go_take_string(&text, flat->lengths[index]);
     }
-    return (zroute_query){sizeof(zroute_query), go_wrap_string(region), go_wrap_string(id), go_wrap_string(key),
-                          entries, entry_count};
+    for (size_t index = 0; index < flat->entry_count; index++) {
+        entries[index].key = go_take_string(&text, flat->entry_lengths[index][0]);
+        entries[index].value = go_take_string(&text, flat->entry_lengths[index][1]);
+    }
+    query.metadata = entries;
+    query.metadata_count = flat->entry_count;
+    query.min_routes = flat->min_routes;
+    query.flags = flat->flags;
+    return query;
 }
 
 static inline zroute_status go_pick(uintptr_t table, _GoString_ app, uint64_t random, zroute_route *route) {
     return zroute_pick((const zroute_table *)table, go_wrap_string(app), NULL, random, route);
 }
 
-static inline zroute_status go_pick_next(uintptr_t table, _GoString_ app, GO_QUERY_PARAMETERS, uint64_t random,
-                                         const zroute_route *excluded, size_t excluded_count, zroute_route *route) {
+static inline zroute_status go_pick_next(uintptr_t table, _GoString_ app, const go_query *flat, const char *text,
+                                         uint64_t random, const zroute_route *excluded, size_t excluded_count,
+                                         zroute_route *route) {
     zroute_metadata_entry entries[GO_MAX_METADATA_ENTRIES];
-    const zroute_query query = go_create_query(region, id, key, text, lengths, entry_count, entries);
+    const zroute_query query = go_create_query(flat, text, entries);
     return zroute_pick_next((const zroute_table *)table, go_wrap_string(app), &query, random, excluded, excluded_count, route);
 }
 
-static inline zroute_status go_lookup(uintptr_t table, _GoString_ app, GO_QUERY_PARAMETERS, size_t limit,
+static inline zroute_status go_lookup(uintptr_t table, _GoString_ app, const go_query *flat, const char *text, size_t limit,
                                       zroute_instance_list **list) {
     zroute_metadata_entry entries[GO_MAX_METADATA_ENTRIES];
-    const zroute_query query = go_create_query(region, id, key, text, lengths, entry_count, entries);
+    const zroute_query query = go_create_query(flat, text, entries);
     return zroute_lookup((const zroute_table *)table, go_wrap_string(app), &query, limit, list);
+}
+
+static inline zroute_status go_wait_for_route(uintptr_t table, _GoString_ app, const go_query *flat, const char *text,
+                                              uint64_t timeout_ms) {
+    zroute_metadata_entry entries[GO_MAX_METADATA_ENTRIES];
+    const zroute_query query = go_create_query(flat, text, entries);
+    return zroute_wait_for_route((const zroute_table *)table, go_wrap_string(app), &query, timeout_ms);
+}
+
+static inline zroute_status go_resolve_host(uintptr_t table, _GoString_ host, char *app) {
+    return zroute_resolve_host((const zroute_table *)table, go_wrap_string(host), app);
 }

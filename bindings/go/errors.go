@@ -15,7 +15,9 @@ var (
 	ErrStale = createError(C.ZROUTE_STALE)
 	// ErrStaleNoRoute means that the answer is stale and has no route. It matches [ErrNoRoute], and not [ErrStale].
 	ErrStaleNoRoute = fmt.Errorf("%w, but the agent is down, hung or catching up", ErrNoRoute)
-	// ErrArgument means that a name is not UTF-8, or that an argument exceeds its limit.
+	// ErrHostConflict means that rows of several apps list a host.
+	ErrHostConflict = createError(C.ZROUTE_HOST_CONFLICT)
+	// ErrArgument means that a name is not UTF-8, that a split is malformed, or that an argument exceeds its limit.
 	ErrArgument = errors.New("zroute: invalid argument")
 	// ErrFormat means that the file is not a complete route table.
 	ErrFormat = createError(C.ZROUTE_ERROR_FORMAT)
@@ -26,7 +28,7 @@ var (
 	// ErrClosed means that the table has been closed.
 	ErrClosed = errors.New("zroute: the table is closed")
 
-	errRejectedArgument = fmt.Errorf("%w: a name is not UTF-8, or over %d routes are excluded",
+	errRejectedArgument = fmt.Errorf("%w: a name is not UTF-8, Split is not KEY:VALUE:PERCENT, or over %d routes are excluded",
 		ErrArgument, C.ZROUTE_MAX_EXCLUDED_ROUTES)
 )
 
@@ -53,6 +55,8 @@ func convertStatus(status C.zroute_status) error {
 		return ErrStale
 	case C.ZROUTE_STALE_NO_ROUTE:
 		return ErrStaleNoRoute
+	case C.ZROUTE_HOST_CONFLICT:
+		return ErrHostConflict
 	case C.ZROUTE_ERROR_ARGUMENT:
 		return errRejectedArgument
 	case C.ZROUTE_ERROR_FORMAT:

@@ -49,14 +49,19 @@ func (r *Route) Node() string { return copyName(&r.raw.node) }
 // Region returns the name of that node's region.
 func (r *Route) Region() string { return copyName(&r.raw.region) }
 
+// IsSuspended returns whether an instance of a [Query] with Startable has yet to be started.
+func (r *Route) IsSuspended() bool { return r.raw.state == C.ZROUTE_SUSPENDED }
+
 // copyName does not use C.GoString, which would move the route to the heap.
-func copyName(name *[64]C.char) string {
+func copyName(name *[64]C.char) string { return string(borrowName(name)) }
+
+func borrowName(name *[64]C.char) []byte {
 	text := (*[64]byte)(unsafe.Pointer(name))
 	length := 0
 	for length < len(text) && text[length] != 0 {
 		length++
 	}
-	return string(text[:length])
+	return text[:length]
 }
 
 func copyInstances(list *C.zroute_instance_list) []Instance {

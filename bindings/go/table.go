@@ -1,7 +1,7 @@
 // Package zroute reads the route table that a zroute agent keeps in shared memory on this host.
 //
 // It calls libzroute through cgo. A pick takes no lock and never waits for the agent. It allocates only for a query with
-// over 8 metadata entries or 256 bytes of them.
+// over 1,536 bytes of text.
 package zroute
 
 /*
@@ -10,6 +10,8 @@ package zroute
 #cgo nocallback go_pick
 #cgo noescape go_pick_next
 #cgo nocallback go_pick_next
+#cgo noescape go_resolve_host
+#cgo nocallback go_resolve_host
 #include "calls.h"
 */
 import "C"
@@ -21,14 +23,12 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
 // MaxExcludedRoutes is the most routes that [Table.PickNext] can exclude.
 const MaxExcludedRoutes = C.ZROUTE_MAX_EXCLUDED_ROUTES
-
-// MaxMetadataFilters is the most entries of [Query.Metadata].
-const MaxMetadataFilters = C.GO_MAX_METADATA_ENTRIES
 
 // A Table follows the agent's table, also across restarts of the agent. It is safe for concurrent use.
 type Table struct {
@@ -38,18 +38,6 @@ type Table struct {
 // The garbage collector closes a mapping, so that Close cannot free it during another goroutine's call.
 type mapping struct {
 	table C.uintptr_t
-}
-
-// A Query holds filters and a key. An empty field has no effect.
-type Query struct {
-	// Region admits only instances in this region.
-	Region string
-	// ID admits only instances with this id.
-	ID string
-	// Metadata admits only instances whose metadata has all of these entries.
-	Metadata map[string]string
-	// Key orders each region's instances by weighted rendezvous hashing, in the same way on every node.
-	Key string
 }
 
 // Open maps the table at path. The error matches [io/fs.ErrNotExist] until the agent has been ready for the first time.
@@ -99,14 +87,13 @@ func (t *Table) PickNext(app string, query Query, excluded []Route) (route Route
 	if current == nil {
 		return route, ErrClosed
 	}
-	var textBuffer [256]byte
-	var lengthBuffer [16]C.size_t
-	text, lengths, err := flattenMetadata(query.Metadata, textBuffer[:0], lengthBuffer[:0])
+	var textBuffer [1536]byte
+	var flat C.go_query
+	text, err := query.flatten(&flat, textBuffer[:0])
 	if err != nil {
 		return route, err
 	}
-	status := C.go_pick_next(current.table, app, query.Region, query.ID, query.Key,
-		toChars(text), unsafe.SliceData(lengths), C.size_t(len(lengths)/2), C.uint64_t(rand.Uint64()),
+	status := C.go_pick_next(current.table, app, &flat, toChars(text), C.uint64_t(rand.Uint64()),
 		(*C.zroute_route)(unsafe.Pointer(unsafe.SliceData(excluded))), C.size_t(len(excluded)), &route.raw)
 	runtime.KeepAlive(current)
 	return route, convertStatus(status)
@@ -122,13 +109,13 @@ func (t *Table) Lookup(app string, query Query, limit int) ([]Instance, error) {
 	if limit < 1 {
 		return nil, fmt.Errorf("%w: limit is %d, expected at least 1", ErrArgument, limit)
 	}
-	text, lengths, err := flattenMetadata(query.Metadata, nil, nil)
+	var flat C.go_query
+	text, err := query.flatten(&flat, nil)
 	if err != nil {
 		return nil, err
 	}
 	var list *C.zroute_instance_list
-	status := C.go_lookup(current.table, app, query.Region, query.ID, query.Key,
-		toChars(text), unsafe.SliceData(lengths), C.size_t(len(lengths)/2), C.size_t(limit), &list)
+	status := C.go_lookup(current.table, app, &flat, toChars(text), C.size_t(limit), &list)
 	runtime.KeepAlive(current)
 	if list == nil {
 		return nil, convertStatus(status)
@@ -137,17 +124,41 @@ func (t *Table) Lookup(app string, query Query, limit int) ([]Instance, error) {
 	return copyInstances(list), convertStatus(status)
 }
 
-// flattenMetadata appends each key and value to text, and their lengths to lengths.
-func flattenMetadata(metadata map[string]string, text []byte, lengths []C.size_t) ([]byte, []C.size_t, error) {
-	if len(metadata) > MaxMetadataFilters {
-		return nil, nil, fmt.Errorf("%w: Metadata has %d entries, expected at most %d",
-			ErrArgument, len(metadata), MaxMetadataFilters)
+// WaitForRoute blocks until query admits a live or last known instance of app, or returns [ErrNoRoute] after timeout.
+// It does not poll, and occupies a thread meanwhile.
+func (t *Table) WaitForRoute(app string, query Query, timeout time.Duration) error {
+	current := t.mapping.Load()
+	if current == nil {
+		return ErrClosed
 	}
-	for key, value := range metadata {
-		text = append(append(text, key...), value...)
-		lengths = append(lengths, C.size_t(len(key)), C.size_t(len(value)))
+	var flat C.go_query
+	text, err := query.flatten(&flat, nil)
+	if err != nil {
+		return err
 	}
-	return text, lengths, nil
+	status := C.go_wait_for_route(current.table, app, &flat, toChars(text), C.uint64_t(max(timeout, 0).Milliseconds()))
+	runtime.KeepAlive(current)
+	return convertStatus(status)
+}
+
+// AppendApp appends to buffer the app whose rows list host: an exact name first, and then the longest wildcard. Case, a
+// port and a final dot are ignored. It returns [ErrNoRoute] for an unknown host, or [ErrHostConflict]. With [ErrStale]
+// it appends the last known app. It does not allocate if buffer has room for 63 bytes.
+func (t *Table) AppendApp(buffer []byte, host string) ([]byte, error) {
+	current := t.mapping.Load()
+	if current == nil {
+		return buffer, ErrClosed
+	}
+	var app [64]C.char
+	status := C.go_resolve_host(current.table, host, &app[0])
+	runtime.KeepAlive(current)
+	return append(buffer, borrowName(&app)...), convertStatus(status)
+}
+
+// ResolveHost is like [Table.AppendApp], and returns a new string.
+func (t *Table) ResolveHost(host string) (string, error) {
+	app, err := t.AppendApp(make([]byte, 0, 64), host)
+	return string(app), err
 }
 
 func toChars(text []byte) *C.char {

@@ -98,10 +98,12 @@ type row struct {
 	State    string            `json:"state"`
 	Weight   int               `json:"weight"`
 	Metadata map[string]string `json:"metadata"`
+	Hosts    []string          `json:"hosts,omitempty"`
+	Ports    map[string]int    `json:"ports,omitempty"`
 }
 
 func createRow(id, address, release string) row {
-	return row{"upsert", id, "web", address, "running", 7, map[string]string{"release": release, "zone": "a"}}
+	return row{"upsert", id, "web", address, "running", 7, map[string]string{"release": release, "zone": "a"}, nil, nil}
 }
 
 func (a *agent) writeRows(rows ...row) {

@@ -17,6 +17,23 @@ pub(crate) const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Returns a running row with weight 100.
+fn create_row<'a>(id: &'a str, app: &'a str, address: &str) -> Row<'a> {
+    Row {
+        id,
+        app,
+        address: address.parse().unwrap(),
+        state: State::Running,
+        weight: 100,
+        metadata: &[],
+        version: 0,
+        writer_id: 0,
+        standing: zroute_table::Standing::Current,
+        checksum: 0,
+        health: &[],
+    }
+}
+
 struct TableState {
     writer: Writer,
     owners: HashMap<String, OwnerIndex>,
@@ -73,24 +90,22 @@ impl TestTable {
         self.write_row(node, id, app, "192.0.2.1:1", State::Stopped, 100);
     }
 
+    /// Like `start_instance`, with the named `ports`.
+    pub(crate) fn start_instance_with_ports(
+        &self,
+        node: &str,
+        id: &str,
+        app: &str,
+        address: &str,
+        ports: &[(&str, u16)],
+    ) {
+        let mut metadata = Vec::new();
+        zroute_table::MetadataParts::append_trailer(&mut metadata, [], ports.iter().copied());
+        self.commit_row(node, Row { metadata: &metadata, ..create_row(id, app, address) });
+    }
+
     pub(crate) fn write_row(&self, node: &str, id: &str, app: &str, address: &str, state: State, weight: u16) {
-        let address = address.parse().unwrap();
-        self.commit_row(
-            node,
-            Row {
-                id,
-                app,
-                address,
-                state,
-                weight,
-                metadata: &[],
-                version: 0,
-                writer_id: 0,
-                standing: zroute_table::Standing::Current,
-                checksum: 0,
-                health: &[],
-            },
-        );
+        self.commit_row(node, Row { state, weight, ..create_row(id, app, address) });
     }
 
     /// Commits `row` with the next version.

@@ -30,7 +30,9 @@ typedef enum zroute_status {
     ZROUTE_STALE = 2,
     /* The same, and no last known route matches. */
     ZROUTE_STALE_NO_ROUTE = 3,
-    /* A required pointer is NULL, a name is not UTF-8, a query has an invalid size, or too many routes are excluded. */
+    /* Only from zroute_resolve_host: rows of several apps list the host. */
+    ZROUTE_HOST_CONFLICT = 4,
+    /* A required pointer is NULL, a name is not UTF-8, a query has an invalid size or field, or too many routes are excluded. */
     ZROUTE_ERROR_ARGUMENT = -1,
     /* The file cannot be opened, and errno says why. It exists once the agent has been ready for the first time. */
     ZROUTE_ERROR_IO = -2,
@@ -57,7 +59,7 @@ typedef struct zroute_metadata_entry {
     zroute_string value;
 } zroute_metadata_entry;
 
-/* Filters and a key. Initialize it with zroute_create_query. An empty field has no effect. */
+/* Filters, a policy and a key. Initialize it with zroute_create_query. An empty field has no effect. */
 typedef struct zroute_query {
     /* sizeof(zroute_query), by which later releases know which fields the caller has. */
     size_t size;
@@ -70,7 +72,26 @@ typedef struct zroute_query {
     /* Only instances whose metadata has all of these entries. */
     const zroute_metadata_entry *metadata;
     size_t metadata_count;
+    /* Only instances in these regions, separated by commas. */
+    zroute_string regions;
+    /* Only instances with this named port. Their addresses then have its number. */
+    zroute_string port;
+    /* "KEY:VALUE:PERCENT": that share of the picks, or of the keys, goes to the instances with the metadata entry and the
+     * rest to the others, wherever they run. An empty side falls back to the other. */
+    zroute_string split;
+    /* The nearest regions count as one until they have this many matching instances. */
+    size_t min_routes;
+    /* Any of the two flags below. */
+    uint64_t flags;
 } zroute_query;
+
+/* The instances of a server that has been silent for 3.5 s come last in their region. */
+#define ZROUTE_AVOID_OVERDUE 1u
+/* The starting and suspended instances instead of the routes. The former come first in their region. */
+#define ZROUTE_STARTABLE 2u
+
+/* The values of `state` in a route. */
+enum { ZROUTE_RUNNING = 0, ZROUTE_STARTING = 1, ZROUTE_SUSPENDED = 2 };
 
 /* A copy of one routable instance. Its size is fixed: later releases take new fields from `reserved`. */
 typedef struct zroute_route {
@@ -89,7 +110,9 @@ typedef struct zroute_route {
     char region[64];
     uint16_t weight;
     /* For the library. Keep it when copying a route. */
-    uint16_t reserved[11];
+    uint16_t reserved[10];
+    /* ZROUTE_RUNNING, unless the query has ZROUTE_STARTABLE. */
+    uint16_t state;
 } zroute_route;
 
 typedef struct zroute_instance {
@@ -141,6 +164,16 @@ zroute_status zroute_pick_next(const zroute_table *table, zroute_string app, con
  * Stores NULL in `*list` after an error, and otherwise a list, possibly empty, for zroute_free_list. */
 zroute_status zroute_lookup(const zroute_table *table, zroute_string app, const zroute_query *query, size_t limit,
                             zroute_instance_list **list);
+
+/* Blocks until `query`, which may be NULL, matches an instance of `app`, or for `timeout_ms`. It does not poll.
+ * Returns ZROUTE_OK if a pick would now find a live or last known route, and ZROUTE_NO_ROUTE after the timeout. */
+zroute_status zroute_wait_for_route(const zroute_table *table, zroute_string app, const zroute_query *query,
+                                    uint64_t timeout_ms);
+
+/* Finds the app whose rows list `host`: an exact name first, and then the longest wildcard. Case, a port and a final dot
+ * are ignored. Writes the NUL-terminated `app` only if it returns ZROUTE_OK or ZROUTE_STALE. An unknown host gives
+ * ZROUTE_NO_ROUTE or ZROUTE_STALE_NO_ROUTE. It does not allocate. */
+zroute_status zroute_resolve_host(const zroute_table *table, zroute_string host, char app[64]);
 
 /* `list` may be NULL. */
 void zroute_free_list(zroute_instance_list *list);

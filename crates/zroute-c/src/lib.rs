@@ -11,9 +11,10 @@ use std::ffi::{CStr, OsStr, c_char};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::ptr::{self, NonNull};
+use std::time::Duration;
 
 use smallvec::SmallVec;
-use zroute_table::{InstanceBuffer, LookupError, MAX_EXCLUDED_ROUTES, OpenError, Reader, Route};
+use zroute_table::{HostMatch, InstanceBuffer, LookupError, MAX_EXCLUDED_ROUTES, OpenError, Reader, Route};
 
 use crate::input::{Query, RawString, borrow_array, with_selection};
 use crate::output::{InstanceList, RawRoute};
@@ -167,6 +168,41 @@ unsafe extern "C" fn zroute_lookup(
             unsafe { list.write(Box::into_raw(instances)) };
         }
         Ok(Status::from_lookup(&result, !buffer.is_empty()))
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn zroute_wait_for_route(
+    table: Option<&Reader>,
+    app: RawString,
+    query: *const Query,
+    timeout_ms: u64,
+) -> Status {
+    catch_panic(|| {
+        let (table, app, timeout) =
+            (table.ok_or(Status::ERROR_ARGUMENT)?, app.borrow_text()?, Duration::from_millis(timeout_ms));
+        // SAFETY: `query` is null or valid.
+        let has_route = unsafe { with_selection(query, |selection| table.wait_for_route(app, selection, timeout)) }?;
+        Ok(if has_route { Status::OK } else { Status::NO_ROUTE })
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn zroute_resolve_host(table: Option<&Reader>, host: RawString, app: *mut [u8; 64]) -> Status {
+    catch_panic(|| {
+        let (table, output) = table.zip(NonNull::new(app)).ok_or(Status::ERROR_ARGUMENT)?;
+        let result = table.resolve_host(host.borrow_text()?);
+        match &result {
+            Ok(HostMatch::App(app)) | Err(LookupError::Stale(HostMatch::App(app))) => {
+                let mut text = [0; 64];
+                text[..app.len()].copy_from_slice(app.as_bytes());
+                // SAFETY: `output` is valid for a write.
+                unsafe { output.write(text) };
+                Ok(Status::from_lookup(&result, true))
+            }
+            Ok(HostMatch::Conflict) | Err(LookupError::Stale(HostMatch::Conflict)) => Ok(Status::HOST_CONFLICT),
+            _ => Ok(Status::from_lookup(&result, false)),
+        }
     })
 }
 

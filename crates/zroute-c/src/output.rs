@@ -4,7 +4,7 @@ use std::ffi::CStr;
 use std::net::SocketAddr;
 
 use libc::{AF_INET, AF_INET6, sockaddr_in, sockaddr_in6, socklen_t};
-use zroute_table::{Instance, Route};
+use zroute_table::{Instance, Route, State};
 
 use crate::input::{MetadataEntry, RawString};
 use crate::status::Status;
@@ -20,7 +20,8 @@ pub(crate) struct RawRoute {
     names: [[u8; 64]; 3],
     weight: u16,
     owner: u16,
-    reserved: [u16; 10],
+    reserved: [u16; 9],
+    state: u16,
 }
 
 const _: () = assert!(size_of::<RawRoute>() == 256);
@@ -34,6 +35,7 @@ impl RawRoute {
         weight: 0,
         owner: 0,
         reserved: [0; _],
+        state: 0,
     };
 
     /// Fills an empty route in place, because moving one that was just written stalls store forwarding.
@@ -52,6 +54,11 @@ impl RawRoute {
         self.address[..2].copy_from_slice(&(family as u16).to_ne_bytes());
         self.address[2..4].copy_from_slice(&route.address.port().to_be_bytes());
         (self.address_length, self.version, self.weight) = (address_length as socklen_t, route.version, route.weight);
+        self.state = match route.state {
+            State::Starting => 1,
+            State::Suspended => 2,
+            _ => 0,
+        };
         self.owner = route.write_raw_parts(&mut self.names);
     }
 

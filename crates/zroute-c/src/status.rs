@@ -15,6 +15,7 @@ impl Status {
     pub(crate) const NO_ROUTE: Self = Self(1);
     pub(crate) const STALE: Self = Self(2);
     pub(crate) const STALE_NO_ROUTE: Self = Self(3);
+    pub(crate) const HOST_CONFLICT: Self = Self(4);
     pub(crate) const ERROR_ARGUMENT: Self = Self(-1);
     pub(crate) const ERROR_IO: Self = Self(-2);
     pub(crate) const ERROR_FORMAT: Self = Self(-3);
@@ -39,8 +40,9 @@ impl Status {
             Self::NO_ROUTE => c"no routable instance matches",
             Self::STALE => c"the routes are stale: the agent is down, hung or catching up",
             Self::STALE_NO_ROUTE => c"no last known route matches, and the agent is down, hung or catching up",
+            Self::HOST_CONFLICT => c"rows of several apps list the host",
             Self::ERROR_ARGUMENT => {
-                c"invalid argument: a NULL pointer, invalid UTF-8, a query's size or over 32 excluded routes"
+                c"invalid argument: a NULL pointer, invalid UTF-8, a query's size, split or flags, or over 32 excluded routes"
             }
             Self::ERROR_IO => c"cannot open the route table",
             Self::ERROR_FORMAT => c"the file is not a complete route table",

@@ -9,8 +9,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ApiAddress, Apps, Change, Error, ErrorBody, Explanation, Instance, InstanceFilter, JsonLines, Member, Members,
-    Propagation, Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent,
+    ApiAddress, Apps, Change, Error, ErrorBody, Explanation, HostApp, Instance, InstanceFilter, JsonLines, Member,
+    Members, Propagation, Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent,
     WriteResult,
 };
 
@@ -127,7 +127,7 @@ impl Client {
         self.select_routes(app, &RouteSelection::default(), limit, allow_stale).await
     }
 
-    /// Like [`Self::get_routes`], with filters or a key.
+    /// Like [`Self::get_routes`], with filters, a policy or a key.
     pub async fn select_routes(
         &self,
         app: &str,
@@ -137,7 +137,17 @@ impl Client {
     ) -> Result<Routes, Error> {
         let request =
             self.build_request(Method::GET, &["v1", "routes", check_segment(app)?]).query(&selection.to_parameters());
-        self.fetch(request.query(&[("limit", limit)]).query(&[("stale", allow_stale)])).await
+        let request = request.query(&[("limit", limit)]).query(&[("stale", allow_stale)]);
+        match selection.wait {
+            Some(wait) => self.extend_timeout(wait).fetch(request).await,
+            None => self.fetch(request).await,
+        }
+    }
+
+    /// Returns the app of `host`. It fails with the status 404 if no row lists the host, and with 409 if two apps do.
+    pub async fn resolve_host(&self, host: &str, allow_stale: bool) -> Result<HostApp, Error> {
+        let request = self.build_request(Method::GET, &["v1", "hosts", check_segment(host)?]);
+        self.fetch(request.query(&[("stale", allow_stale)])).await
     }
 
     /// Streams the rows that match `filter`, routable or not.

@@ -36,8 +36,8 @@ pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Stat
 pub use json_lines::{JsonLines, MISSING_OWNERS_HEADER};
 pub use propagation::{DEFAULT_WAIT_TIMEOUT, MAX_WAIT_TIMEOUT, Propagation};
 pub use rows::{
-    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, IdList, Instance, InstanceFilter, InstanceList,
-    Route, Routes, Row, State, Transaction, WriteResult,
+    Change, Check, DEFAULT_CHECK_INTERVAL_SECONDS, DEFAULT_WEIGHT, HostApp, IdList, Instance, InstanceFilter,
+    InstanceList, Route, Routes, Row, State, Transaction, WriteResult,
 };
 pub use selection::RouteSelection;
 pub use watch::WatchEvent;

@@ -259,6 +259,20 @@ pub struct Routes {
     /// Present and true when the agent is not up to date and the request allowed stale routes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stale: bool,
+    /// Present and true when no route matches, and a `starting` or `suspended` instance does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sleeping: bool,
+}
+
+/// The app to which a host belongs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct HostApp {
+    /// The app's name.
+    pub app: String,
+    /// Present and true when the answer may be outdated and the request allowed that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
 }
 
 /// A row that may or may not be routable. It dereferences to its [`Route`] fields.

@@ -14,6 +14,9 @@ const MAX_RELATIVE_LABELS: usize = 6;
 
 const HASH_LABEL_LENGTH: usize = 16;
 
+/// The port of the rows that do not name it is that of their address.
+pub(crate) const DEFAULT_PORT_NAME: &str = "http";
+
 const PROXY_LABEL: &str = "_proxy";
 
 /// The subtree of the zone that a name is in. Both have the same names and routes.
@@ -42,8 +45,8 @@ impl View {
 pub(crate) enum Prefix<'a> {
     /// Nothing: the name has address and SRV records.
     None,
-    /// `_http._tcp`: the name has SRV records.
-    Service,
+    /// `_http._tcp`, or `_PORT._tcp` for the rows with another named port: the name has SRV records.
+    Service { port: Option<&'a str> },
     /// `_tcp`: an empty non-terminal (RFC 8020), which exists but has no records.
     Protocol,
     /// `HASH`, an SRV target with one address record, or `ID`, the empty non-terminal above a [`Self::TargetWithId`].
@@ -102,13 +105,9 @@ pub(crate) fn parse_name<'a>(name: &Name, buffer: &'a mut String) -> ParsedName<
     classify_labels(&reversed_labels[..label_count])
 }
 
-/// Returns how many leading labels of `name` belong to the prefix `_http._tcp` or `_tcp`.
+/// Returns how many leading labels of `name` belong to the prefix `_PORT._tcp` or `_tcp`.
 fn count_service_labels(name: &Name) -> usize {
-    match name.iter().next() {
-        Some(label) if label.eq_ignore_ascii_case(b"_http") => 2,
-        Some(label) if label.eq_ignore_ascii_case(b"_tcp") => 1,
-        _ => 0,
-    }
+    name.iter().take(2).position(|label| label.eq_ignore_ascii_case(b"_tcp")).map_or(0, |index| index + 1)
 }
 
 /// Returns the bytes of `label`, with `new` for `old` at the first and the last index.
@@ -133,7 +132,9 @@ fn classify_labels<'a>(reversed_labels: &[&'a str]) -> ParsedName<'a> {
     let prefix = match (rest, scope) {
         ([], _) => Some(Prefix::None),
         (["_tcp"], _) => Some(Prefix::Protocol),
-        (["_tcp", "_http"], _) => Some(Prefix::Service),
+        (["_tcp", service], _) => service
+            .strip_prefix('_')
+            .map(|port| Prefix::Service { port: Some(port).filter(|port| *port != DEFAULT_PORT_NAME) }),
         ([label], Scope::Region(region)) => Some(Prefix::Label { label, region }),
         ([id, label], Scope::Region(region)) => parse_hash(label).map(|hash| Prefix::TargetWithId { id, region, hash }),
         _ => None,

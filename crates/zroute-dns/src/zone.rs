@@ -7,7 +7,7 @@ use hickory_proto::op::{Query as Question, ResponseCode};
 use hickory_proto::rr::{DNSClass, RecordType};
 use zroute_table::{Freshness, InstanceBuffer, LastKnownReader, LookupError, Order, Query, Scope};
 
-use crate::name::{ParsedName, Prefix, TargetName, View, parse_hash, parse_name};
+use crate::name::{DEFAULT_PORT_NAME, ParsedName, Prefix, TargetName, View, parse_hash, parse_name};
 use crate::response::{ResponseWriter, Section};
 
 /// Most instances that an answer is drawn from, also over TCP. It bounds the work per query.
@@ -103,6 +103,11 @@ struct AppQuestion<'a> {
 }
 
 impl AppQuestion<'_> {
+    /// Returns the named port that the instances must have.
+    fn get_required_port(&self) -> Option<&str> {
+        if let Prefix::Service { port } = self.prefix { port } else { None }
+    }
+
     fn accepts_address(&self, address: SocketAddr) -> bool {
         self.record_type == RecordType::ANY
             || self.record_type == if address.is_ipv4() { RecordType::A } else { RecordType::AAAA }
@@ -140,7 +145,7 @@ impl AppRecords {
         use RecordType::{A, AAAA, ANY, SRV};
         match (question.prefix, question.record_type) {
             (Prefix::None, A | AAAA | ANY) => self.answer_addresses(question, writer),
-            (Prefix::None, SRV) | (Prefix::Service, SRV | ANY) => self.answer_services(question, writer),
+            (Prefix::None, SRV) | (Prefix::Service { .. }, SRV | ANY) => self.answer_services(question, writer),
             (Prefix::Label { label, region }, _) => {
                 if let Some(hash) = parse_hash(label) {
                     // Only a small app has such targets, but it may have grown to any size since the SRV answer.
@@ -161,7 +166,11 @@ impl AppRecords {
 
     fn load_instances(&mut self, question: &AppQuestion<'_>, limit: usize) -> NameResult {
         let query = Query { limit, scope: question.scope, order: Order::Stable };
-        self.is_stale |= self.table.lookup_into(question.app, query, &mut self.instances)? == Freshness::Stale;
+        let freshness = match question.get_required_port() {
+            Some(port) => self.table.lookup_port_into(question.app, port, query, &mut self.instances)?,
+            None => self.table.lookup_into(question.app, query, &mut self.instances)?,
+        };
+        self.is_stale |= freshness == Freshness::Stale;
         Ok(!self.instances.is_empty())
     }
 
@@ -204,7 +213,8 @@ impl AppRecords {
     fn answer_services(&mut self, question: &AppQuestion<'_>, writer: &mut ResponseWriter) -> NameResult {
         let exists = self.load_instances(question, MAX_ANSWER_INSTANCES)?;
         // Another agent orders the instances differently, and finds one of a large app only by its ID.
-        let has_ids = self.instances.len() == MAX_ANSWER_INSTANCES;
+        // An app with few instances of a port may be large too.
+        let has_ids = self.instances.len() == MAX_ANSWER_INSTANCES || question.get_required_port().is_some();
         self.written.clear();
         let (mut priority, mut previous_rank) = (0, None);
         let weights = self.instances.iter().map(|instance| instance.weight);
@@ -213,13 +223,18 @@ impl AppRecords {
             // A failure sets a server's weight in nginx to 0, and each request restores 1.
             View::Proxy => (1, weights.fold(0, compute_gcd).max(1)),
         };
-        for instance in self.instances.iter().filter(|instance| self.written.insert(instance.address)) {
+        let port = question.get_required_port().unwrap_or(DEFAULT_PORT_NAME);
+        for instance in self.instances.iter() {
+            let address = instance.find_port_address(port).unwrap_or(instance.address);
+            if !self.written.insert(address) {
+                continue;
+            }
             if previous_rank.replace(instance.region_rank).is_some_and(|rank| rank != instance.region_rank) {
                 priority += 1;
             }
             let (hash, id) = (question.view.hash_target(&instance), has_ids.then_some(instance.id));
             let target = TargetName { hash, id, region: instance.region, app: question.app, view: question.view };
-            writer.add_service(priority, instance.weight * multiplier / divisor, &target, instance.address);
+            writer.add_service(priority, instance.weight * multiplier / divisor, &target, address);
             if writer.is_truncated() {
                 break;
             }

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use zroute_table::{LastKnownReader, LookupError, Reader};
 
 use crate::endpoints::{Tier, has_removed_endpoint, read_tiers, set_locality_generations};
-use crate::resources::{build_load_assignment, parse_app};
+use crate::resources::{build_load_assignment, parse_service, split_service};
 
 /// The result of [`Reader::get_app_stamp`].
 type Stamp = Result<u64, LookupError<u64>>;
@@ -36,8 +36,8 @@ pub(crate) struct AssignmentCache {
 
 #[derive(Default)]
 struct Entry {
-    /// Empty if the name cannot denote an app; the resource then has no endpoint.
-    app: String,
+    /// Empty if the name cannot denote a service; the resource then has no endpoint.
+    service: String,
     /// `None` until the table is published.
     assignment: Option<Arc<Assignment>>,
     /// The stamp that describes `assignment`.
@@ -67,7 +67,8 @@ impl AssignmentCache {
     pub(crate) fn subscribe(&self, name: &str, subscriber: &Arc<Notify>) -> AssignmentHandle {
         let mut entries = lock(&self.entries);
         let entry = entries.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let entry = Arc::new(Mutex::new(Entry { app: parse_app(name).unwrap_or_default(), ..Entry::default() }));
+            let entry =
+                Arc::new(Mutex::new(Entry { service: parse_service(name).unwrap_or_default(), ..Entry::default() }));
             entries.insert(name.to_owned(), Arc::downgrade(&entry));
             entry
         });
@@ -89,17 +90,17 @@ impl AssignmentCache {
 
 impl Entry {
     fn refresh_assignment(&mut self, table: &LastKnownReader) {
-        if !table.is_published() || self.stamp == Some(table.get_table().get_app_stamp(&self.app)) {
+        let (app, port) = split_service(&self.service);
+        if !table.is_published() || self.stamp == Some(table.get_table().get_app_stamp(app)) {
             return;
         }
         let previous_tiers = self.assignment.as_ref().map_or(&[][..], |assignment| &assignment.tiers);
-        let (result, stamp) =
-            read_with_stamp(table.get_table(), &self.app, || read_tiers(table, &self.app, previous_tiers));
+        let (result, stamp) = read_with_stamp(table.get_table(), app, || read_tiers(table, app, port, previous_tiers));
         let Ok(mut tiers) = result else { return };
         if has_removed_endpoint(previous_tiers, &tiers) {
             self.locality_generation = None;
         }
-        let generation = *self.locality_generation.get_or_insert_with(|| RandomState::new().hash_one(&self.app));
+        let generation = *self.locality_generation.get_or_insert_with(|| RandomState::new().hash_one(app));
         set_locality_generations(&mut tiers, previous_tiers, generation);
         self.stamp = stamp;
         if self.assignment.as_ref().is_none_or(|previous| previous.tiers != tiers) {

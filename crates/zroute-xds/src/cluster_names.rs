@@ -8,7 +8,7 @@ use envoy_types::pb::google::protobuf::{Value, value::Kind};
 use tonic::Status;
 use zroute_table::{LastKnownReader, LookupError};
 
-use crate::resources::parse_app;
+use crate::resources::parse_service;
 use crate::subscription::MAX_RESOURCE_NAMES;
 
 /// The key in a client's node metadata that lists its apps.
@@ -83,7 +83,7 @@ impl WildcardClusters {
 
 fn parse_app_list(value: &Value) -> Option<BTreeSet<String>> {
     let parse_item = |item: &Value| match &item.kind {
-        Some(Kind::StringValue(name)) => parse_app(name),
+        Some(Kind::StringValue(name)) => parse_service(name),
         _ => None,
     };
     match &value.kind {

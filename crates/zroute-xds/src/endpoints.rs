@@ -45,12 +45,20 @@ pub(crate) struct Tier {
     pub(crate) endpoints: Vec<Endpoint>,
 }
 
-/// Returns the routable instances of `app` by region, nearest first. gRPC rejects a repeated address,
+/// Returns the routable instances of `app`, at their named `port` if one is given, by region, nearest first. gRPC rejects a repeated address,
 /// so only the nearest instance at each address is kept. `previous` is the result of the last call.
-pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) -> Result<Vec<Tier>, LookupError<()>> {
+pub(crate) fn read_tiers(
+    table: &LastKnownReader,
+    app: &str,
+    port: Option<&str>,
+    previous: &[Tier],
+) -> Result<Vec<Tier>, LookupError<()>> {
     let mut instances = InstanceBuffer::default();
     let query = Query { limit: MAX_ENDPOINTS_PER_APP, scope: Scope::All, order: Order::Stable };
-    table.lookup_into(app, query, &mut instances)?;
+    match port {
+        Some(port) => table.lookup_port_into(app, port, query, &mut instances)?,
+        None => table.lookup_into(app, query, &mut instances)?,
+    };
 
     let first_versions: HashMap<_, _> = previous
         .iter()
@@ -61,7 +69,8 @@ pub(crate) fn read_tiers(table: &LastKnownReader, app: &str, previous: &[Tier]) 
     let mut tiers = Vec::<Tier>::new();
     let mut metadata_bytes = 0;
     for instance in instances.iter() {
-        let address = SocketAddr::new(instance.address.ip().to_canonical(), instance.address.port());
+        let address = port.and_then(|port| instance.find_port_address(port)).unwrap_or(instance.address);
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         if !addresses.insert(address) {
             continue;
         }

@@ -61,25 +61,34 @@ impl ResourceType {
     }
 }
 
-/// Returns the app that a resource name denotes: `APP[.zroute.internal][:PORT]`, in any case.
+/// Returns the service that a resource name denotes: `[_NAME._tcp.]APP[.zroute.internal][:PORT]`, in any case. That is
+/// the name in lower case without the last two parts.
 ///
 /// gRPC requests the listener by the channel's target, which often includes a domain or a port.
-pub(crate) fn parse_app(resource_name: &str) -> Option<String> {
+pub(crate) fn parse_service(resource_name: &str) -> Option<String> {
     let name = resource_name.to_ascii_lowercase();
     let host = name.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(&*name, |(host, _)| host);
-    let app = host.strip_suffix(".zroute.internal").unwrap_or(host);
-    let is_label =
-        (1..=63).contains(&app.len()) && app.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
-    is_label.then(|| app.to_owned())
+    let service = host.strip_suffix(".zroute.internal").unwrap_or(host);
+    let is_label = |label: &str| {
+        (1..=63).contains(&label.len()) && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    let (app, port) = split_service(service);
+    (is_label(app) && port.is_none_or(is_label)).then(|| service.to_owned())
+}
+
+/// Returns the app of `service`, and its named port if it has one.
+pub(crate) fn split_service(service: &str) -> (&str, Option<&str>) {
+    let named = service.strip_prefix('_').and_then(|rest| rest.split_once("._tcp."));
+    named.map_or((service, None), |(port, app)| (app, Some(port)))
 }
 
 /// Builds the API listener that a gRPC channel needs (gRFC A27).
-pub(crate) fn build_listener(name: &str, app: &str) -> Any {
+pub(crate) fn build_listener(name: &str, service: &str) -> Any {
     let manager = message!(HttpConnectionManager {
-        stat_prefix: app.to_owned(),
+        stat_prefix: service.to_owned(),
         route_specifier: Some(http_connection_manager::RouteSpecifier::Rds(message!(Rds {
             config_source: Some(build_config_source()),
-            route_config_name: app.to_owned(),
+            route_config_name: service.to_owned(),
         }))),
         http_filters: vec![message!(HttpFilter {
             name: "envoy.filters.http.router".to_owned(),
@@ -92,18 +101,18 @@ pub(crate) fn build_listener(name: &str, app: &str) -> Any {
     }))
 }
 
-/// Builds a route configuration that sends every request to the cluster of `app`.
-pub(crate) fn build_route(name: &str, app: &str) -> Any {
+/// Builds a route configuration that sends every request to the cluster of `service`.
+pub(crate) fn build_route(name: &str, service: &str) -> Any {
     let route = message!(Route {
         r#match: Some(message!(RouteMatch {
             path_specifier: Some(route_match::PathSpecifier::Prefix("/".to_owned())),
         })),
         action: Some(route::Action::Route(message!(RouteAction {
-            cluster_specifier: Some(route_action::ClusterSpecifier::Cluster(app.to_owned())),
+            cluster_specifier: Some(route_action::ClusterSpecifier::Cluster(service.to_owned())),
         }))),
     });
     let virtual_host =
-        message!(VirtualHost { name: app.to_owned(), domains: vec!["*".to_owned()], routes: vec![route] });
+        message!(VirtualHost { name: service.to_owned(), domains: vec!["*".to_owned()], routes: vec![route] });
     pack_any(message!(RouteConfiguration { name: name.to_owned(), virtual_hosts: vec![virtual_host] }))
 }
 

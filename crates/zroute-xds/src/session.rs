@@ -12,7 +12,7 @@ use tonic::Status;
 use crate::assignments::AssignmentCache;
 use crate::cluster_names::WildcardClusters;
 use crate::endpoint_updates::EndpointUpdates;
-use crate::resources::{ResourceType, build_cluster, build_listener, build_route, parse_app};
+use crate::resources::{ResourceType, build_cluster, build_listener, build_route, parse_service};
 use crate::statistics::{SharedStatistics, is_logged_occurrence};
 use crate::subscription::{Acknowledgement, Subscription};
 
@@ -130,7 +130,7 @@ impl Session {
     ) -> Option<Vec<Any>> {
         let subscription = &self.subscriptions[resource_type as usize];
         let names = subscription.needs_response().then(|| subscription.get_names())?;
-        Some(names.iter().filter_map(|name| Some(build(name, &parse_app(name)?))).collect())
+        Some(names.iter().filter_map(|name| Some(build(name, &parse_service(name)?))).collect())
     }
 
     fn collect_clusters(&mut self) -> Option<Vec<Any>> {
@@ -144,7 +144,7 @@ impl Session {
             // Absence deletes a cluster, so nothing is sent until the list is known.
             names.clone_from(self.wildcard_clusters.get_names()?);
         }
-        names.extend(subscription.get_names().iter().filter(|name| parse_app(name).is_some()).cloned());
+        names.extend(subscription.get_names().iter().filter(|name| parse_service(name).is_some()).cloned());
         // Envoy warms a new cluster until endpoints arrive after it, and may hold back its acknowledgement until then.
         names.difference(&self.sent_clusters).for_each(|name| self.endpoints.schedule_resend(name));
         self.sent_clusters = names;

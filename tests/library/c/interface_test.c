@@ -35,6 +35,10 @@ static void test_null_pointers(const zroute_table *table, zroute_string app) {
     CHECK(zroute_pick(table, (zroute_string){NULL, 3}, NULL, 0, &route) == ZROUTE_ERROR_ARGUMENT);
     CHECK(zroute_pick(table, (zroute_string){NULL, 0}, NULL, 0, &route) == ZROUTE_NO_ROUTE);
     CHECK(zroute_pick_next(table, app, NULL, 0, NULL, 1, &route) == ZROUTE_ERROR_ARGUMENT);
+    CHECK(zroute_resolve_host(table, app, NULL) == ZROUTE_ERROR_ARGUMENT);
+    CHECK(zroute_resolve_host(table, (zroute_string){NULL, 0}, route.id) == ZROUTE_NO_ROUTE);
+    CHECK(zroute_wait_for_route(NULL, app, NULL, 0) == ZROUTE_ERROR_ARGUMENT);
+    CHECK(zroute_wait_for_route(table, app, NULL, UINT64_MAX) == ZROUTE_OK);
     CHECK(zroute_lookup(table, app, NULL, 8, NULL) == ZROUTE_ERROR_ARGUMENT);
     CHECK(zroute_lookup(NULL, app, NULL, 8, &list) == ZROUTE_ERROR_ARGUMENT && list == NULL);
 }
@@ -49,6 +53,13 @@ static void test_query_sizes(const zroute_table *table, zroute_string app) {
     CHECK(zroute_pick(table, app, &larger.query, 0, &route) == ZROUTE_OK);
     larger.later_field = 1;
     CHECK(zroute_pick(table, app, &larger.query, 0, &route) == ZROUTE_ERROR_ARGUMENT);
+    /* A program that was built for 0.3.0 has no later field, whatever follows its query. */
+    larger.query.flags = UINT64_MAX;
+    larger.query.size = offsetof(zroute_query, regions);
+    CHECK(zroute_pick(table, app, &larger.query, 0, &route) == ZROUTE_OK && route.state == ZROUTE_RUNNING);
+    larger.query.size = sizeof larger.query;
+    CHECK(zroute_pick(table, app, &larger.query, 0, &route) == ZROUTE_ERROR_ARGUMENT);
+    larger.query.flags = 0;
     larger.query.size = 0;
     CHECK(zroute_pick(table, app, &larger.query, 0, &route) == ZROUTE_ERROR_ARGUMENT);
 }

@@ -274,3 +274,29 @@ fn a_stale_negative_answer_differs_from_a_fresh_one_without_edns() {
     fixture.table.set_fresh(false);
     assert_eq!(names.map(query_serial), [0, 0, 0]);
 }
+
+#[test]
+fn a_named_port_has_the_srv_records_of_the_rows_that_name_it() {
+    let fixture = start_with_three_regions();
+    fixture.table.start_instance_with_ports("syd-1", "e", "shop", "10.0.1.2:80", &[("grpc", 9001), ("http", 8001)]);
+    fixture.table.start_instance_with_ports("ams-1", "f", "shop", "10.0.3.2:80", &[("grpc", 9002)]);
+    let list_ports = |name| {
+        let services = list_services(&fixture.query(name, SRV));
+        Vec::from_iter(BTreeSet::from_iter(services.iter().map(|srv| (srv.priority, srv.port))))
+    };
+    assert_eq!(list_ports("_gRPC._tcp.shop"), [(0, 9001)]);
+    assert_eq!(list_ports("_grpc._tcp.all.shop"), [(0, 9001), (1, 9002)]);
+    assert_eq!(list_ports("_grpc._tcp.backup.all.shop"), [(0, 9002)]);
+    assert_eq!(list_ports("_grpc._tcp.ams.shop._proxy"), [(0, 9002)]);
+    assert_eq!(list_ports("_http._tcp.syd.shop"), [(0, 82), (0, 8001)]);
+    for name in ["_grpc._tcp.shop", "_grpc._tcp.shop._proxy"] {
+        let target = list_services(&fixture.query(name, SRV))[0].target.to_ascii();
+        assert_eq!(list_answers(&fixture.query(target.strip_suffix(".zroute.internal.").unwrap(), A)), ["10.0.1.2"]);
+    }
+    assert_negative(&fixture.query("_grpc._tcp.shop", A), NoError);
+    for name in ["_grpc._tcp.nrt.shop", "_admin._tcp.shop", "grpc._tcp.shop", "_._tcp.shop"] {
+        assert_negative(&fixture.query(name, SRV), NXDomain);
+    }
+    fixture.table.start_instance("ams-1", "f", "shop", "10.0.3.2:80");
+    assert_eq!(list_ports("_grpc._tcp.backup.all.shop"), [(0, 9001)]);
+}

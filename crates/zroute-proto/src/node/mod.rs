@@ -10,6 +10,7 @@ mod heartbeats;
 mod inherited_rows;
 mod inputs;
 mod membership;
+mod overdue;
 mod removals;
 mod restored_members;
 mod startup;

@@ -361,3 +361,26 @@ async fn unhealthy_or_expired_row_leaves_the_endpoints_until_it_is_healthy() {
         assert_eq!(client.accept_endpoints().await, all_endpoints);
     }
 }
+
+#[tokio::test]
+async fn a_named_port_has_a_cluster_of_the_rows_that_name_it() {
+    let table = TestTable::create();
+    table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+    table.start_instance_with_ports("syd-1", "b", "shop", "10.0.1.1:80", &[("grpc", 9000)]);
+    let server = start_server(&table);
+    let mut client = AdsClient::connect(&server).await;
+    client.subscribe(ROUTES, &["_gRPC._tcp.shop.zroute.internal:443", "_._tcp.shop"]);
+    let [configuration] = &client.accept::<RouteConfiguration>().await[..] else { panic!("expected one resource") };
+    let Some(route::Action::Route(action)) = &configuration.virtual_hosts[0].routes[0].action else {
+        panic!("expected a route")
+    };
+    assert_eq!(action.cluster_specifier, Some(route_action::ClusterSpecifier::Cluster("_grpc._tcp.shop".to_owned())));
+    client.subscribe(CLUSTERS, &["_grpc._tcp.shop"]);
+    assert_eq!(accept_cluster_names(&mut client).await, ["_grpc._tcp.shop"]);
+    client.subscribe(ENDPOINTS, &["_grpc._tcp.shop"]);
+    assert_eq!(client.accept_endpoints().await, ["_grpc._tcp.shop; 0 syd 10.0.1.1:9000*100"]);
+    table.start_instance_with_ports("syd-1", "b", "shop", "10.0.1.1:80", &[("grpc", 9001)]);
+    assert_eq!(client.accept_endpoints().await, ["_grpc._tcp.shop; 0 syd 10.0.1.1:9001*100"]);
+    table.start_instance("syd-1", "b", "shop", "10.0.1.1:80");
+    assert_eq!(client.accept_endpoints().await, ["_grpc._tcp.shop"]);
+}

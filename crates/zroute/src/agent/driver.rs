@@ -198,6 +198,7 @@ impl Driver {
             // The clock of earlier readers omits a suspension.
             self.node.table_mut().expire_freshness();
         }
+        self.node.mark_overdue_members(self.next_renewal_time);
         self.maintain_feed();
         self.publish_commit();
         if self.agent.is_published() {

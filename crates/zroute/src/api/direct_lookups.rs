@@ -7,12 +7,12 @@ use std::cell::RefCell;
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use axum::http::{Request, StatusCode};
+use axum::http::Request;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 
 use super::access::SocketKind;
-use super::{ApiState, routes};
+use super::{ApiState, lookups};
 
 const READ_BUFFER_BYTES: usize = 2048;
 /// hyper applies the limits to an incomplete request of this length.
@@ -64,8 +64,10 @@ async fn flush_output(stream: &mut (impl AsyncWrite + Unpin), output: &mut Vec<u
 /// Returns whether further bytes may complete `input` to a plain lookup.
 fn is_partial_request(input: &[u8]) -> bool {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let has_prefix =
+        |path: &str| b"GET ".iter().chain(path.as_bytes()).zip(input).all(|(expected, byte)| expected == byte);
     input.len() < MAX_PARTIAL_REQUEST_BYTES
-        && b"GET ".iter().chain(routes::PATH_PREFIX.as_bytes()).zip(input).all(|(expected, byte)| expected == byte)
+        && lookups::PATH_PREFIXES.into_iter().any(has_prefix)
         && httparse::Request::new(&mut headers).parse(input).is_ok_and(|status| status.is_partial())
 }
 
@@ -77,7 +79,7 @@ struct KnownHeaders {
 
 impl KnownHeaders {
     fn convert_headers(bytes: &[u8], headers: &[httparse::Header<'_>]) -> Option<Self> {
-        let mut request = Request::get(routes::PATH_PREFIX);
+        let mut request = Request::get(lookups::PATH_PREFIXES[0]);
         for httparse::Header { name, value } in headers {
             let is_default = name.eq_ignore_ascii_case("connection") && value.eq_ignore_ascii_case(b"keep-alive");
             if !is_default && FRAMING_HEADERS.iter().any(|header| name.eq_ignore_ascii_case(header)) {
@@ -113,12 +115,15 @@ fn answer_lookup(
     thread_local!(static BODY: RefCell<Vec<u8>> = RefCell::default());
     BODY.with_borrow_mut(|body| {
         body.clear();
-        routes::try_write_routes(&api.agent, target, body)?;
-        output.extend_from_slice(b"HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ");
+        let status = lookups::try_write_answer(&api.agent, target, body)?;
+        for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()] {
+            output.extend_from_slice(part.as_bytes());
+        }
+        output.extend_from_slice(b"\r\ncontent-type: application/json\r\ncontent-length: ");
         output.extend_from_slice(itoa::Buffer::new().format(body.len()).as_bytes());
         write_date_header(output);
         output.extend_from_slice(body);
-        api.agent.metrics.count_response(StatusCode::OK);
+        api.agent.metrics.count_response(status);
         Some(length)
     })
 }

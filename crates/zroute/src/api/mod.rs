@@ -7,8 +7,10 @@ mod declared_parameters;
 mod direct_lookups;
 mod error;
 mod explain;
+mod hosts;
 mod instances;
 mod json;
+mod lookups;
 mod loopback_user;
 mod members;
 mod parameters;
@@ -63,6 +65,7 @@ pub(crate) struct ApiState {
     /// Locked from the check that a write's client is connected until the protocol has the write.
     submission_lock: Arc<Mutex<()>>,
     large_lookup_permits: Arc<Semaphore>,
+    waiting_lookup_permits: Semaphore,
     sample_permits: Semaphore,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
@@ -82,6 +85,7 @@ impl ApiState {
             wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
             submission_lock: Arc::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
+            waiting_lookup_permits: Semaphore::new(routes::MAX_WAITING_LOOKUPS),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
             survey_lock: Mutex::new(()),
         };
@@ -139,6 +143,7 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(writes::drain_node, writes::undrain_node))
         .routes(routes!(propagation::wait_for_propagation))
         .routes(routes!(routes::get_routes))
+        .routes(routes!(hosts::resolve_host))
         .routes(routes!(watch::watch_changes))
         .routes(routes!(watch::top::get_top))
         .routes(routes!(instances::search_apps))

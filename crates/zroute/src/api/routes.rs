@@ -3,17 +3,17 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::{RawQuery, State};
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, Method, Request, StatusCode};
+use axum::http::StatusCode;
 use axum::response::Response;
+use tokio::time::{Instant, timeout_at};
 use zroute_client::Routes;
-use zroute_table::{InstanceBuffer, LookupError, Row};
+use zroute_table::{InstanceBuffer, InstanceRef, LookupError, Row, Selection};
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::json::write_route_fields;
+use super::lookups::{check_staleness, create_response};
 use super::parameters::{Segment, parse_name};
 use super::route_parameters::RouteParameters;
 use crate::agent::Agent;
@@ -25,92 +25,124 @@ const MAX_INLINE_ROUTES: usize = 256;
 const MAX_INLINE_VISITS: usize = 4096;
 const TYPICAL_ROUTE_BYTES: usize = 256;
 pub(super) const MAX_CONCURRENT_LARGE_LOOKUPS: usize = 2;
+pub(super) const MAX_WAITING_LOOKUPS: usize = 4096;
 
-/// Answers an ordinary lookup without the router, which costs more than the lookup. Returns `None` for other requests.
-pub(super) fn try_fast_lookup<B>(agent: &Agent, request: &Request<B>) -> Option<Response> {
-    let target = request.uri().path_and_query().filter(|_| request.method() == Method::GET)?;
-    let mut body = Vec::new();
-    try_write_routes(agent, target.as_str(), &mut body)?;
-    Some(create_response(body))
+struct Lookup {
+    app: String,
+    parameters: RouteParameters,
 }
 
-/// Writes the answer to `body` if `target`, a path and query, is a lookup that succeeds on the serving thread.
-pub(super) fn try_write_routes(agent: &Agent, target: &str, body: &mut Vec<u8>) -> Option<()> {
-    let target = target.strip_prefix(PATH_PREFIX)?;
-    let (app, query) = target.split_once('?').unwrap_or((target, ""));
-    let (app, parameters) = (zroute_proto::parse_label(app).ok()?, RouteParameters::parse(query).ok()?);
-    look_up_inline(agent, &app, &parameters, body).ok()?.then_some(())
+/// How a lookup has ended. Only with [`Self::Answered`] has it written anything.
+enum Outcome {
+    Answered,
+    /// It has found no route, and may wait for one.
+    Empty,
+    /// It exceeds its bounds.
+    TooLarge,
+}
+
+/// The most routes of an answer, and the most rows and owners that are examined for it.
+type Bounds = (usize, usize);
+
+/// Writes the answer to `body` if the lookup of `app` with `query` succeeds at once on the serving thread.
+pub(super) fn try_write_routes(agent: &Agent, app: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+    let lookup = Lookup { app: zroute_proto::parse_label(app).ok()?, parameters: RouteParameters::parse(query).ok()? };
+    let outcome = lookup.run_inline(agent, !lookup.parameters.get_wait().is_zero(), body).ok()?;
+    matches!(outcome, Outcome::Answered).then_some(StatusCode::OK)
 }
 
 /// Returns the routable instances of an app, nearest region first.
 #[utoipa::path(get, path = "/v1/routes/{app}", tag = "reads", params(("app" = String, Path), RouteParameters),
     responses((status = 200, description = "The routes; none for an unknown app", body = Routes)))]
 pub(super) async fn get_routes(
-    State(agent): State<Arc<Agent>>,
     State(api): State<Arc<ApiState>>,
     Segment(app): Segment,
     RawQuery(query): RawQuery,
 ) -> ApiResult<Response> {
     let (app, parameters) = (parse_name("app", &app)?, RouteParameters::parse(&query.unwrap_or_default())?);
-    let mut body = Vec::new();
-    if look_up_inline(&agent, &app, &parameters, &mut body)? {
-        return Ok(create_response(body));
-    }
-    let permit = api.large_lookup_permits.clone().acquire_owned().await;
-    let look_up = move || {
-        let (mut buffer, _permit) = (InstanceBuffer::default(), permit);
-        let limit = parameters.get_limit();
-        let result = parameters
-            .with_selection(|selection| agent.table.lookup_selected_into(&app, selection, limit, &mut buffer));
-        write_routes(&mut body, &app, &buffer, check_staleness(result, &parameters)?);
-        Ok(create_response(body))
-    };
-    tokio::task::spawn_blocking(look_up).await?
-}
-
-/// Writes nothing and returns `false` if the lookup exceeds [`MAX_INLINE_ROUTES`] or [`MAX_INLINE_VISITS`].
-fn look_up_inline(agent: &Agent, app: &str, parameters: &RouteParameters, body: &mut Vec<u8>) -> ApiResult<bool> {
-    thread_local!(static BUFFER: RefCell<InstanceBuffer> = RefCell::default());
-    if !agent.has_resumed_table {
-        agent.check_ready()?;
-    }
-    let limit = parameters.get_limit().min(MAX_INLINE_ROUTES + 1);
-    BUFFER.with_borrow_mut(|buffer| {
-        let result = parameters.with_selection(|selection| {
-            agent.table.try_lookup_selected_into(app, selection, limit, MAX_INLINE_VISITS, buffer)
-        });
-        let Some(result) = result else { return Ok(false) };
-        let is_stale = check_staleness(result, parameters)?;
-        let is_inline = buffer.len() <= MAX_INLINE_ROUTES;
-        if is_inline {
-            write_routes(body, app, buffer, is_stale);
+    let (deadline, lookup) = (Instant::now() + parameters.get_wait(), Arc::new(Lookup { app, parameters }));
+    loop {
+        let change = (Instant::now() < deadline).then(|| api.agent.table.watch_app(&lookup.app));
+        if let Some(body) = lookup.clone().find_answer(&api, change.is_some()).await? {
+            return Ok(create_response(StatusCode::OK, body));
         }
-        Ok(is_inline)
-    })
-}
-
-/// Returns whether the routes are stale, or an error if the request does not accept them.
-fn check_staleness(result: Result<(), LookupError<()>>, parameters: &RouteParameters) -> ApiResult<bool> {
-    match result {
-        Ok(()) => Ok(false),
-        Err(LookupError::Stale(())) if parameters.allows_stale() => Ok(true),
-        Err(LookupError::Stale(())) => Err(ApiError::stale()),
-        Err(error) => Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error)),
+        let _permit = api.waiting_lookup_permits.try_acquire().map_err(|_| {
+            ApiError::unavailable("overloaded", format!("{MAX_WAITING_LOOKUPS} lookups are waiting for a route"))
+        })?;
+        if let Some(change) = change {
+            let _ = timeout_at(deadline, change).await;
+        }
     }
 }
 
-fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale: bool) {
+impl Lookup {
+    /// Returns the body of the response, or `None` if there is no route and `may_wait`.
+    async fn find_answer(self: Arc<Self>, api: &ApiState, may_wait: bool) -> ApiResult<Option<Vec<u8>>> {
+        let mut body = Vec::new();
+        match self.run_inline(&api.agent, may_wait, &mut body)? {
+            Outcome::Answered => return Ok(Some(body)),
+            Outcome::Empty => return Ok(None),
+            Outcome::TooLarge => {}
+        }
+        let (agent, permit) = (api.agent.clone(), api.large_lookup_permits.clone().acquire_owned().await);
+        let look_up = move || {
+            let (mut buffer, _permit) = (InstanceBuffer::default(), permit);
+            let outcome = self.run(&agent, (usize::MAX, usize::MAX), may_wait, &mut buffer, &mut body)?;
+            Ok(matches!(outcome, Outcome::Answered).then_some(body))
+        };
+        tokio::task::spawn_blocking(look_up).await?
+    }
+
+    fn run_inline(&self, agent: &Agent, may_wait: bool, body: &mut Vec<u8>) -> ApiResult<Outcome> {
+        thread_local!(static BUFFER: RefCell<InstanceBuffer> = RefCell::default());
+        agent.check_lookups_ready()?;
+        BUFFER.with_borrow_mut(|buffer| self.run(agent, (MAX_INLINE_ROUTES, MAX_INLINE_VISITS), may_wait, buffer, body))
+    }
+
+    fn run(
+        &self,
+        agent: &Agent,
+        (max_route_count, max_visit_count): Bounds,
+        may_wait: bool,
+        buffer: &mut InstanceBuffer,
+        body: &mut Vec<u8>,
+    ) -> ApiResult<Outcome> {
+        self.parameters.with_selection(|selection| {
+            let look_up = |selection: &Selection<'_>, limit, buffer: &mut InstanceBuffer| {
+                agent.table.try_lookup_selected_into(&self.app, selection, limit, max_visit_count, buffer)
+            };
+            let limit = self.parameters.get_limit().min(max_route_count.saturating_add(1));
+            let (mut result, mut is_sleeping) = (look_up(selection, limit, buffer), false);
+            if result.is_some() && buffer.is_empty() && !may_wait && !selection.startable {
+                if look_up(&selection.with_startable(), 1, buffer).is_none() {
+                    return Ok(Outcome::TooLarge);
+                }
+                is_sleeping = !buffer.is_empty();
+                // The app may have woken between the two lookups.
+                result = look_up(selection, limit, buffer);
+            }
+            let Some(result) = result.filter(|_| buffer.len() <= max_route_count) else { return Ok(Outcome::TooLarge) };
+            if may_wait && buffer.is_empty() && result != Err(LookupError::Corrupt) {
+                return Ok(Outcome::Empty);
+            }
+            let ((), is_stale) = check_staleness(result, self.parameters.allows_stale())?;
+            write_routes(body, &self.app, buffer, is_stale, is_sleeping && buffer.is_empty());
+            Ok(Outcome::Answered)
+        })
+    }
+}
+
+fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale: bool, is_sleeping: bool) {
     body.reserve((buffer.len() + 1) * TYPICAL_ROUTE_BYTES);
     for part in ["{\"app\":\"", app, "\",\"routes\":["] {
         body.extend_from_slice(part.as_bytes());
     }
-    for instance in buffer.iter() {
-        let zroute_table::InstanceRef { id, node, region, address, weight, version, metadata, .. } = instance;
+    for InstanceRef { id, node, region, address, weight, version, state, metadata, .. } in buffer.iter() {
         let row = Row {
             id,
             app,
             address,
-            state: zroute_table::State::Running,
+            state,
             weight,
             metadata,
             health: &[],
@@ -124,11 +156,6 @@ fn write_routes(body: &mut Vec<u8>, app: &str, buffer: &InstanceBuffer, is_stale
         body.extend_from_slice(b"},");
     }
     body.pop_if(|byte| *byte == b',');
-    body.extend_from_slice(if is_stale { b"],\"stale\":true}" } else { b"]}" });
-}
-
-fn create_response(body: Vec<u8>) -> Response {
-    let mut response = Response::new(Body::from(body));
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    response
+    body.extend_from_slice(if is_stale { b"],\"stale\":true" } else { b"]" });
+    body.extend_from_slice(if is_sleeping { b",\"sleeping\":true}" } else { b"}" });
 }

@@ -33,7 +33,7 @@ use zroute_client::ApiAddress;
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection};
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
-use super::{ApiState, create_router, direct_lookups, routes};
+use super::{ApiState, create_router, direct_lookups, lookups};
 use crate::config::ApiListenAddress;
 use crate::socket_activation::{SocketName, SocketStore};
 
@@ -250,7 +250,7 @@ impl Connection {
         let (router, access, agent) = (&TowerToHyperService::new(self.router), &self.api.access, &*self.api.agent);
         let service = service_fn(|mut request: Request<Incoming>| {
             let response = match access.check_request(&request, S::KIND) {
-                Ok(()) => routes::try_fast_lookup(&self.api.agent, &request),
+                Ok(()) => lookups::try_fast_lookup(&self.api.agent, &request),
                 Err(error) => Some(error.into_response()),
             };
             let future = match response {

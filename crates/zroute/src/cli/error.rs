@@ -51,6 +51,11 @@ impl Error {
     fn get_codes(&self) -> (u8, &str) {
         match self {
             Self::Invalid(_) => (EXIT_INVALID, "invalid"),
+            Self::Client(zroute_client::Error::Api { code, .. })
+                if matches!(&**code, "unknown_host" | "host_conflict") =>
+            {
+                (EXIT_NEGATIVE, code)
+            }
             Self::Client(zroute_client::Error::Api { status: 400 | 404 | 413, code, .. }) => (EXIT_INVALID, code),
             Self::Client(zroute_client::Error::Api { code, .. }) => (EXIT_REFUSED, code),
             Self::Client(zroute_client::Error::MetadataDropped { .. }) => (EXIT_NEGATIVE, "metadata_dropped"),

@@ -65,6 +65,8 @@ pub enum Command {
     Regions(Request<NoArguments>),
     /// List an app's routable instances, nearest first (exit 1 if none)
     Routes(Request<reads::RoutesArguments>),
+    /// Show the app of a domain (exit 1 if none or several have it)
+    Host(Request<reads::HostArguments>),
     /// List instances, routable or not
     Instances(Request<reads::InstancesArguments>),
     /// Print changes as they arrive
@@ -131,6 +133,7 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
         Command::Members(request) => request.run(fleet::print_members),
         Command::Regions(request) => request.run(async |session, _| fleet::print_regions(session).await),
         Command::Routes(request) => request.run(reads::print_routes),
+        Command::Host(request) => request.run(reads::print_host),
         Command::Instances(request) => request.run(reads::print_instances),
         Command::Watch(request) => request.run(reads::print_changes),
         Command::Explain(request) => request.run(diagnostics::print_explanation),

@@ -1,6 +1,6 @@
 //! Commands that read rows.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -25,6 +25,27 @@ pub struct RoutesArguments {
     /// Only the instances in this region
     #[arg(long)]
     region: Option<String>,
+    /// Only the instances in these regions
+    #[arg(long, value_name = "REGION,...", value_delimiter = ',')]
+    regions: Option<Vec<String>>,
+    /// Only the instances with this named port, at that port
+    #[arg(long, value_name = "NAME")]
+    port: Option<String>,
+    /// Treat the nearest regions as one until they have this many routes
+    #[arg(long, value_name = "COUNT")]
+    min_routes: Option<usize>,
+    /// List the instances with this metadata entry in that share of calls or keys, and otherwise the rest
+    #[arg(long, value_name = "KEY:VALUE:PERCENT")]
+    split: Option<String>,
+    /// List the instances of a server that has been silent for 3.5 s last in their region
+    #[arg(long)]
+    avoid_overdue: bool,
+    /// List the starting and suspended instances instead
+    #[arg(long)]
+    startable: bool,
+    /// Wait this long for a first route
+    #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
+    wait_seconds: Option<Duration>,
     /// Only the instances with this id
     #[arg(long)]
     id: Option<String>,
@@ -34,6 +55,16 @@ pub struct RoutesArguments {
     /// Order each region's instances as a pick by this key does
     #[arg(long)]
     key: Option<String>,
+}
+
+/// The arguments of `zroute host`.
+#[derive(Args, Debug)]
+pub struct HostArguments {
+    /// A domain, such as shop.example.com
+    host: String,
+    /// Print the last known app even if the agent is not up to date
+    #[arg(long)]
+    stale: bool,
 }
 
 /// The arguments of `zroute instances`.
@@ -69,6 +100,13 @@ pub(super) fn create_state_parser() -> impl TypedValueParser<Value = State> {
     PossibleValuesParser::new(State::ALL.map(State::as_str)).try_map(|text| text.parse::<State>())
 }
 
+fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    text.parse()
+        .ok()
+        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+        .ok_or("expected a number of seconds")
+}
+
 pub(super) fn format_boolean(value: bool) -> &'static str {
     if value { "yes" } else { "no" }
 }
@@ -78,18 +116,28 @@ fn format_metadata(row: &Route) -> String {
 }
 
 pub(super) async fn print_routes(session: &mut Session, arguments: RoutesArguments) -> Result<Outcome, Error> {
-    let RoutesArguments { app, limit, stale, region, id, metadata, key } = arguments;
-    let selection = RouteSelection { region, id, metadata, key };
+    let RoutesArguments { app, limit, stale, region, regions, id, metadata, port, split, key, .. } = arguments;
+    let RoutesArguments { min_routes, avoid_overdue, startable, wait_seconds: wait, .. } = arguments;
+    let selection =
+        RouteSelection { region, regions, id, metadata, port, min_routes, split, avoid_overdue, startable, key, wait };
     let answer = session.client.select_routes(&app, &selection, limit, stale).await?;
     session.output.print_result(&answer, |output| {
         if answer.stale {
             print_diagnostic(format_args!("warning: the agent is not up to date, so these routes may be outdated"));
         }
+        if answer.sleeping {
+            let app = escape_text(&app);
+            print_diagnostic(format_args!(
+                "{app} is sleeping. `zroute routes {app} --startable` lists what can be started."
+            ));
+            return Ok(());
+        }
         if answer.routes.is_empty() {
+            let kind = if startable { "startable" } else { "routable" };
             let (app, suffix) =
                 (escape_text(&app), if selection == RouteSelection::default() { "" } else { " that matches" });
             print_diagnostic(format_args!(
-                "{app} has no routable instance{suffix}. `zroute explain --app {app}` shows why."
+                "{app} has no {kind} instance{suffix}. `zroute explain --app {app}` shows why."
             ));
             return Ok(());
         }
@@ -100,6 +148,17 @@ pub(super) async fn print_routes(session: &mut Session, arguments: RoutesArgumen
         output.print_table(&table)
     })?;
     Ok(Outcome::from_condition(!answer.routes.is_empty()))
+}
+
+pub(super) async fn print_host(session: &mut Session, arguments: HostArguments) -> Result<Outcome, Error> {
+    let answer = session.client.resolve_host(&arguments.host, arguments.stale).await?;
+    session.output.print_result(&answer, |output| {
+        if answer.stale {
+            print_diagnostic(format_args!("warning: the agent is not up to date, so this app may be outdated"));
+        }
+        output.print_line(&answer.app)
+    })?;
+    Ok(Outcome::Success)
 }
 
 pub(super) async fn print_instances(session: &mut Session, arguments: InstancesArguments) -> Result<Outcome, Error> {

@@ -93,7 +93,11 @@ async fn read_token_reads_and_changes_nothing() {
     let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_file("api-token-file", TOKEN);
     let agent = agent.with_file("api-read-token-file", READ_TOKEN).start().await;
     let _peer = agent.start_peer("syd-1").await;
-    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent
+        .client
+        .put_instance(&zroute_client::Row { hosts: vec!["web.test".into()], ..create_row("a", "web") })
+        .await
+        .unwrap();
     let send_request = async |method: &str, path: &str| {
         agent.build_request(method, path).bearer_auth(READ_TOKEN).send().await.unwrap().status()
     };
@@ -101,7 +105,8 @@ async fn read_token_reads_and_changes_nothing() {
     let document: serde_json::Value = document.json().await.unwrap();
     let mut refused_count = 0;
     for (path, operations) in document["paths"].as_object().unwrap() {
-        let path = path.replace("{id}", "a").replace("{app}", "web").replace("{node}", "syd-1");
+        let path =
+            path.replace("{id}", "a").replace("{app}", "web").replace("{node}", "syd-1").replace("{host}", "web.test");
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             refused_count += usize::from(method != "GET");
             assert_eq!(send_request(&method, &path).await, if method == "GET" { 200 } else { 403 }, "{method} {path}");

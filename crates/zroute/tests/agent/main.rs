@@ -13,6 +13,7 @@ mod health;
 mod hosts_and_ports;
 mod invalid_writes;
 mod lifecycle;
+mod policy;
 mod region_slots;
 mod rows;
 mod selection;
