@@ -4,11 +4,15 @@ use hyper::header::{
     CONNECTION, EXPECT, HOST, HeaderMap, HeaderName, PROXY_AUTHORIZATION, TE, TRANSFER_ENCODING, UPGRADE,
 };
 
-/// Returns the app of a Host header that is `APP` or `APP.DOMAIN`, with an optional port.
+pub(crate) fn get_host(headers: &HeaderMap) -> &str {
+    headers.get(HOST).and_then(|host| host.to_str().ok()).unwrap_or_default()
+}
+
+/// Returns the app of a `host` that is `APP` or `APP.DOMAIN`, with an optional port.
 ///
 /// The first label of any other name is no app: `www.acme.com` must not reach whoever owns the app `www`.
-pub(crate) fn get_app<'a>(headers: &'a HeaderMap, domain: Option<&str>) -> Option<&'a str> {
-    let name = headers.get(HOST)?.to_str().ok()?.split(':').next()?.trim_end_matches('.');
+pub(crate) fn get_app<'a>(host: &'a str, domain: Option<&str>) -> Option<&'a str> {
+    let name = host.split(':').next()?.trim_end_matches('.');
     let (app, suffix) = name.split_once('.').unwrap_or((name, ""));
     let is_served =
         suffix.is_empty() || domain.is_some_and(|domain| domain.trim_matches('.').eq_ignore_ascii_case(suffix));

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod headers;
+mod policy;
 mod proxy;
 
 use std::convert::Infallible;
@@ -23,6 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use zroute_table::Reader;
 
+use crate::policy::Policy;
 use crate::proxy::Proxy;
 
 /// Most client connections. Further ones wait in the listen backlog.
@@ -43,13 +45,8 @@ struct Arguments {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     listen_addr: SocketAddr,
 
-    /// Also accept the host APP.DOMAIN, beside APP
-    #[arg(long)]
-    domain: Option<String>,
-
-    /// Answer 503 while the table is stale, instead of using the last known routes
-    #[arg(long)]
-    refuse_stale: bool,
+    #[command(flatten)]
+    policy: Policy,
 
     /// The number of worker threads [default: one per core]
     #[arg(long, value_name = "COUNT")]
@@ -63,10 +60,10 @@ fn main() -> Result<()> {
     if let Some(thread_count) = arguments.threads {
         runtime.worker_threads(thread_count.get());
     }
-    runtime.enable_all().build()?.block_on(accept_connections(
-        arguments.listen_addr,
-        Proxy::new(table, arguments.domain, arguments.refuse_stale),
-    ))
+    runtime
+        .enable_all()
+        .build()?
+        .block_on(accept_connections(arguments.listen_addr, Proxy::new(table, arguments.policy)))
 }
 
 async fn accept_connections(address: SocketAddr, proxy: Proxy) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Routing: pick an instance, forward the request, and try the next candidate if that fails.
+//! Routing: find the app, wake it if it sleeps, pick an instance, forward the request, and try the next candidate if that fails.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::timeout;
-use zroute_table::{LookupError, Reader, Route};
+use zroute_table::{HostMatch, LookupError, Reader, Route, Selection, State};
 
-use crate::headers::{get_app, remove_hop_by_hop_headers};
+use crate::headers::{get_app, get_host, remove_hop_by_hop_headers};
+use crate::policy::Policy;
 
 /// Most instances that one request tries.
 const MAX_ATTEMPTS: usize = 4;
@@ -25,6 +26,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Time allowed for the client's body, and for the headers of an instance's response.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Time for which a request waits for one instance to start.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Most idle connections kept per instance, and for how long.
 const MAX_IDLE_CONNECTIONS: usize = 512;
@@ -41,13 +45,12 @@ struct Failure(StatusCode, String);
 
 pub(crate) struct Proxy {
     table: Reader,
-    domain: Option<String>,
-    refuses_stale: bool,
+    policy: Policy,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
 impl Proxy {
-    pub(crate) fn new(table: Reader, domain: Option<String>, refuses_stale: bool) -> Self {
+    pub(crate) fn new(table: Reader, policy: Policy) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.set_nodelay(true);
@@ -56,7 +59,7 @@ impl Proxy {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .build(connector);
-        Self { table, domain, refuses_stale, client }
+        Self { table, policy, client }
     }
 
     pub(crate) async fn handle_request(&self, request: Request<Incoming>) -> Response<Body> {
@@ -70,19 +73,19 @@ impl Proxy {
 
     async fn forward_request(&self, request: Request<Incoming>) -> Result<Response<Body>, Failure> {
         let request = buffer_request(request).await?;
-        let app = get_app(request.headers(), self.domain.as_deref()).ok_or_else(|| {
-            Failure(
-                StatusCode::BAD_REQUEST,
-                "the Host header must be APP, or APP.DOMAIN with the proxy's --domain".to_owned(),
-            )
-        })?;
-
+        let app = &self.find_app(get_host(request.headers()))?;
+        let (selection, random) = (self.policy.create_selection(request.headers()), rand::random());
+        let (mut failed_routes, mut failed_starts) = (Vec::new(), Vec::new());
         let mut failure = Failure(StatusCode::SERVICE_UNAVAILABLE, format!("app {app:?} has no routable instance"));
-        let mut failed_routes = Vec::new();
         // Each attempt reads the table again, so a retry never goes to an instance that has stopped meanwhile.
-        while failed_routes.len() < MAX_ATTEMPTS
-            && let (Some(route), is_stale) = self.pick_route(app, &failed_routes)?
-        {
+        while failed_routes.len() < MAX_ATTEMPTS {
+            let pick_route = || self.check_staleness(self.table.pick_selected(app, &selection, random, &failed_routes));
+            let mut picked = pick_route()?;
+            if picked.0.is_none() {
+                self.wake_app(app, &mut failed_starts).await?;
+                picked = pick_route()?;
+            }
+            let (Some(route), is_stale) = picked else { break };
             let result = timeout(MESSAGE_TIMEOUT, self.client.request(address_request(&request, app, &route)?)).await;
             match result
                 .map_err(|_| Failure(StatusCode::GATEWAY_TIMEOUT, format!("instance {} timed out", route.id())))?
@@ -107,13 +110,55 @@ impl Proxy {
         Err(failure)
     }
 
-    /// Returns the next candidate after `failed_routes`, and whether the table is stale.
-    fn pick_route(&self, app: &str, failed_routes: &[Route]) -> Result<(Option<Route>, bool), Failure> {
-        match self.table.pick_next(app, rand::random(), failed_routes) {
-            Ok(route) => Ok((route, false)),
+    /// The proxy's own names come first, so that no row can take another app's.
+    fn find_app(&self, host: &str) -> Result<String, Failure> {
+        if let Some(app) = get_app(host, self.policy.domain.as_deref()) {
+            return Ok(app.to_owned());
+        }
+        match self.check_staleness(self.table.resolve_host(host))? {
+            (HostMatch::App(app), _) => Ok(app.to_string()),
+            (HostMatch::Unknown, false) => Err(Failure(
+                StatusCode::BAD_REQUEST,
+                "the Host header must be APP, APP.DOMAIN with the proxy's --domain, or a host of a row".to_owned(),
+            )),
+            (HostMatch::Unknown | HostMatch::Conflict, _) => Err(Failure(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("no single app is known to have the host {host:?}"),
+            )),
+        }
+    }
+
+    /// Starts an instance of `app` that is not in `failed_starts`, if it has one, and waits for a route.
+    async fn wake_app(&self, app: &str, failed_starts: &mut Vec<Route>) -> Result<(), Failure> {
+        let Some(url) = &self.policy.start_url else { return Ok(()) };
+        // With the app as the key, all proxies of a region choose the same instance.
+        while failed_starts.len() < MAX_ATTEMPTS
+            && let (Some(instance), _) = self.check_staleness(self.table.pick_startable(app, app, failed_starts))?
+        {
+            let start = async {
+                if instance.state == State::Suspended {
+                    let url = url.replace("{node}", instance.node()).replace("{id}", instance.id());
+                    let request = Request::post(url).body(Full::default()).ok()?;
+                    self.client.request(request).await.ok().filter(|response| response.status().is_success())?;
+                }
+                self.table.wait_for_route_async(app, &Selection::default()).await;
+                Some(())
+            };
+            if let Ok(Some(())) = timeout(START_TIMEOUT, start).await {
+                break;
+            }
+            failed_starts.push(instance);
+        }
+        Ok(())
+    }
+
+    /// Returns the answer of a lookup, and whether it is stale.
+    fn check_staleness<T>(&self, result: Result<T, LookupError<T>>) -> Result<(T, bool), Failure> {
+        match result {
+            Ok(answer) => Ok((answer, false)),
             // The agent is down or catching up. Most last known routes are still right, and a failed
             // connection leads to the next candidate.
-            Err(LookupError::Stale(route)) if !self.refuses_stale => Ok((route, true)),
+            Err(LookupError::Stale(answer)) if !self.policy.refuse_stale => Ok((answer, true)),
             Err(error) => Err(Failure(StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
         }
     }
