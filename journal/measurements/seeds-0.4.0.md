@@ -27,3 +27,39 @@ Only the two with a cause were traced. From the first range, 5001013 and 5039097
 In 5032553 a drain just after a revert is lost, and the host stays routed. d61458f4 made an owner repeat each drain or mute that a peer lacks although it has seen its dot.
 That seed passed, but in seed 413 a healthy host then stayed unrouted, so the change was reverted. The likely cause, not traced, is that it repeats an older drain over a later undrain.
 5032553 is an expected failure of K604. The sweep from 7000000 was not repeated after this revert.
+
+## Later sweeps
+
+All with `--max-hosts 10`. Each guided the fixes that the next one had, so no two have the same build. [The changed checkers](../test-changes/sweep.md) have the reasons for those marked "checker".
+
+| First seed | Build | Seeds run | Failed |
+| --- | --- | --- | --- |
+| 9000000 | 5cb38bc3, before its changes to answers and P3 | 417 | 1 |
+| 10000000 | The same | 14,008 | 2 |
+| 10020000 | The same | 13,923 | 6 |
+| 11000000, with all extra faults but `revert` and `running-copy` | d7aa354f | 6,950 | 1 |
+| 10040000 | d7aa354f | 13,971 | 8 |
+| 10060000 | 5e67a4cd | 6,941 | 2 |
+| 10070000 | 5e67a4cd | Stopped before its count | 3 |
+
+| Seeds | Check | Cause | State |
+| --- | --- | --- | --- |
+| 7053650 | Durability | [K710](../bugs/identity/k710-one-holder-after-a-fence.md) | Fixed |
+| 7027971 | A refused start | [K711](../bugs/membership/k711-resumed-peer-refuses-a-start.md) | Fixed |
+| 10010553 | Stops | [K712](../bugs/identity/k712-writer-overtakes-its-link-record.md) | Fixed |
+| 10018687 | Conflicts | [K713](../bugs/identity/k713-conflict-for-a-gap-in-the-base.md) | Fixed |
+| 11009824 | Healthy routes | [K714](../bugs/recovery/k714-pages-of-a-lost-history-mask-the-owner.md) | Fixed |
+| 10026950, 10051532 | Healthy routes | [K715](../bugs/identity/k715-copies-take-each-other-for-themselves.md) | Fixed |
+| 7062424, 10035078 | Answers | A write in transit was judged. Only the first was traced | Checker |
+| 7000380, 9000532, 10025323, 10023713, 10026715 | Propagation | A frozen table held the write under a mask. The last two were not traced, and pass with that change | Checker |
+| 10040134, 10048794, 10053319 | Availability, propagation | No host in reach had the other's address | Checker |
+| 10048437, 10055631 | Durability | The only peer in reach of an exiting process later lost its disk, which is K27 | Checker |
+| 7043341 | Availability | Reboots one after another during a start, by its schedule | K390 |
+| 10063053 | Durability | A copy of the only peer's memory holds the row, by its schedule | K291 |
+| 10037392, 10047655 | Healthy routes | Two copies of a memory, neither of which dials the other | K604 |
+| 10040530 | Healthy routes | A drained host is routed after its revert. Not traced | K604 |
+| 10070252, 10070257 | Healthy routes, answers | A revert, probably to a time before the host's own reboot | K604 |
+| 10062315 | Healthy routes | A node masks all owners at once beside a reverted neighbor and its copy, probably since it infers a suspension from their clocks | K604 |
+| 10071836 | Durability | A write 10 s after a revert is dropped by a merge | K604 |
+
+The target of 200,000 seeds without a lost write or a wrong answer is not met. Every seed above that still loses a write or gives a wrong answer reverts or copies a memory.

@@ -45,3 +45,8 @@ A model traced these at 989613b5, and ran none on real agents.
 | 290024536, 290117578, 290197531, 770024984 | A healthy server is masked 20 s into a cold start | They fail before any fault, like the seeds of K99 above | Not traced further |
 
 The other 13 seeds, 770009401 and 770019838 were not traced. They concern recoveries and starts, whose rules [writer ids](../../design/causal-oracle.md) have replaced.
+
+## After writer ids
+
+[The sweeps of 0.4.0](../../measurements/seeds-0.4.0.md#later-sweeps) left no failure without a cause or an open id of its own. Only 290138235 and 290055130 remain here.
+They have no expected-failure test, since the protocol has changed their histories and no later seed has shown them.
