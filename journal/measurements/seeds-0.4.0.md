@@ -30,7 +30,7 @@ That seed passed, but in seed 413 a healthy host then stayed unrouted, so the ch
 
 ## Later sweeps
 
-All with `--max-hosts 10`. Each guided the fixes that the next one had, so no two have the same build. [The changed checkers](../test-changes/sweep.md) have the reasons for those marked "checker".
+All with `--max-hosts 10`. They guided fixes, so their builds differ. [The changed checkers](../test-changes/sweep.md) have the reasons for those marked "checker".
 
 | First seed | Build | Seeds run | Failed |
 | --- | --- | --- | --- |
@@ -41,6 +41,7 @@ All with `--max-hosts 10`. Each guided the fixes that the next one had, so no tw
 | 10040000 | d7aa354f | 13,971 | 8 |
 | 10060000 | 5e67a4cd | 6,941 | 2 |
 | 10070000 | 5e67a4cd | Stopped before its count | 3 |
+| 10080000 | 13794220 | 6,843 | 1 |
 
 | Seeds | Check | Cause | State |
 | --- | --- | --- | --- |
@@ -56,10 +57,11 @@ All with `--max-hosts 10`. Each guided the fixes that the next one had, so no tw
 | 10048437, 10055631 | Durability | The only peer in reach of an exiting process later lost its disk, which is K27 | Checker |
 | 7043341 | Availability | Reboots one after another during a start, by its schedule | K390 |
 | 10063053 | Durability | A copy of the only peer's memory holds the row, by its schedule | K291 |
-| 10037392, 10047655 | Healthy routes | Two copies of a memory, neither of which dials the other | K604 |
+| 10037392, 10047655, 10088335 | Healthy routes | Two copies of a memory, neither of which dials the other. Only the first was traced to that | K604 |
 | 10040530 | Healthy routes | A drained host is routed after its revert. Not traced | K604 |
 | 10070252, 10070257 | Healthy routes, answers | A revert, probably to a time before the host's own reboot | K604 |
 | 10062315 | Healthy routes | A node masks all owners at once beside a reverted neighbor and its copy, probably since it infers a suspension from their clocks | K604 |
 | 10071836 | Durability | A write 10 s after a revert is dropped by a merge | K604 |
 
+CI's 4,800 seeds passed on 5e67a4cd and on 13794220.
 The target of 200,000 seeds without a lost write or a wrong answer is not met. Every seed above that still loses a write or gives a wrong answer reverts or copies a memory.
