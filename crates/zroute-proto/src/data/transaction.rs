@@ -37,7 +37,7 @@ pub struct TransactionHeader {
     pub change_count: u32,
     /// The owner's Unix time at the client's write, or 0 for verdicts. Only diagnostics read it.
     pub commit_time_ms: u64,
-    /// A change gives a routed row another address or app, which stops its previous route. Only the owner can tell.
+    /// A change gives a routed row another address or app, or ends a named port, which stops a route. Only the owner can tell.
     pub replaces_route: bool,
 }
 

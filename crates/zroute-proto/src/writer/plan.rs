@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
-use zroute_table::{Standing, State};
+use zroute_table::{MetadataParts, Standing, State};
 
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
@@ -317,10 +317,12 @@ impl LocalWriter {
         plan.push_change(change, new);
     }
 
-    /// Returns whether the latest row of `change.id` is current, and has another address or app than `change`.
+    /// Returns whether the latest row of `change.id` is current, and has an address, app or named port that `change` lacks.
     fn has_other_route(&self, cx: &Context<'_>, change: &Change<'_>) -> bool {
         self.find_latest_content(cx, change.id).zip(change.content).is_some_and(|((standing, old), new)| {
-            standing == Standing::Current && (old.address, old.app) != (new.address, new.app)
+            let is_port_kept = |(name, number)| MetadataParts::split(new.metadata).find_port(name) == Some(number);
+            let are_ports_kept = MetadataParts::split(old.metadata).iter_ports().all(is_port_kept);
+            standing == Standing::Current && ((old.address, old.app) != (new.address, new.app) || !are_ports_kept)
         })
     }
 

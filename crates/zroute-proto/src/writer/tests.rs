@@ -52,6 +52,36 @@ fn write_is_refused_until_the_table_is_published() {
     assert_eq!(run_write(LifecycleState::CatchingUp, Ok(())), (Err(WriteError::NotReady), false));
 }
 
+/// Writes a running row with each of `port_lists` in turn, and returns whether the last write counts as a stop.
+fn is_port_change_a_stop(port_lists: [&[(&str, u16)]; 2]) -> bool {
+    let (Fixture { env, replicas, .. }, mut writer) = (&mut Fixture::new(), LocalWriter::default());
+    let cx = &mut Context { env, state: LifecycleState::Fresh, run_time: Default::default(), replicas };
+    writer.establish(cx);
+    port_lists.map(|ports| {
+        let (template, mut changes, mut metadata) = (create_changes("a"), ChangeSet::default(), Vec::new());
+        zroute_table::MetadataParts::append_trailer(&mut metadata, [], ports.iter().copied());
+        let content = template.iter().next().unwrap().content.map(|content| Content { metadata: &metadata, ..content });
+        changes.push(&Change::new("a", content));
+        writer.submit_write(cx, WriteId(1), Write::Changes(changes));
+        writer.advance(cx);
+        writer.handle_log_result(cx, Ok(()));
+        while cx.replicas.apply_next_live(cx.env) {}
+        writer.advance(cx);
+        let events: Vec<_> = std::iter::from_fn(|| writer.poll_event()).collect();
+        assert!(events.iter().any(|event| matches!(event, WriterEvent::Committed { .. })));
+        events.iter().any(|event| matches!(event, WriterEvent::Unrouted { .. }))
+    })[1]
+}
+
+#[test]
+fn changed_or_removed_port_is_a_stop_and_added_port_is_not() {
+    assert!(is_port_change_a_stop([&[("grpc", 1)], &[("grpc", 2)]]));
+    assert!(is_port_change_a_stop([&[("grpc", 1), ("web", 2)], &[("web", 2)]]));
+    assert!(is_port_change_a_stop([&[("grpc", 1)], &[]]));
+    assert!(!is_port_change_a_stop([&[("web", 2)], &[("grpc", 1), ("web", 2)]]));
+    assert!(!is_port_change_a_stop([&[], &[("grpc", 1)]]));
+}
+
 /// Returns the upserts of rows with a check.
 fn create_checked_changes(ids: &[&str]) -> ChangeSet {
     let health = &Health { check: Some(Check { http_path: None, interval_seconds: 1 }), ..Health::default() }.encode();
