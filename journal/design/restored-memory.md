@@ -79,11 +79,3 @@ These counts are too small to prove a lower rate.
 
 With the fixes disabled, seven tests of `reverts.rs` fail. `delete_after_a_revert_unroutes_*` and `write_after_a_revert_is_not_superseded_*` do not, so only seeds 9002213 and 7042652
 showed those two fixes. 9000561 has no scripted test. No guest with a VMClock device was run: the mapping is tested on a regular file.
-
-## K603
-
-It is open, and nothing was built. A verdict replaces its row, so a merge drops the client's write in both histories. Nobody can then tell whether the other history's forgotten deletes had ended it.
-Ignoring the verdict's own dot would route a deleted row. Dropping the verdict would lower the version of a key that is written again.
-
-Next to try: a last reply also names the writes that its verdicts repeat. A replica that finds a write seen and not held adds it to a replicated set of ended writes, and only verdicts on those are
-conflicts, or unlisted. That set must reach the table's journal and the log, since its loss would route a deleted row.

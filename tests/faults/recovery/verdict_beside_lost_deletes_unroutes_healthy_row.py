@@ -8,7 +8,7 @@ Got: the verdict counts as a write, so web-1 is a conflict on every server until
 --control lets web-1 pass from the beginning.
 """
 
-# case: open-strict K603
+# case: fixed K603
 
 import socket
 import time

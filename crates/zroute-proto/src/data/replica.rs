@@ -82,9 +82,9 @@ impl Replica {
         self.get_seen().is_superset(target)
     }
 
-    /// Returns the number of tombstones, settings and siblings, which the table's rows do not bound.
+    /// Returns the number of tombstones, settings and siblings beyond each key's first, which the table's rows do not bound.
     pub(crate) fn count_extra_entries(&self) -> usize {
-        self.history.count_entries() + self.siblings.count_entries()
+        self.history.count_entries() + self.siblings.count_entries() - self.siblings.count_keys()
     }
 
     /// Applies `change` unless it was seen. [`History::expect_dots`] precedes it, and [`History::record_dots`] follows.

@@ -106,6 +106,7 @@ type WriteSet = BTreeSet<usize>;
 struct Write {
     request: Request,
     is_live_boot: bool,
+    table_id: u64,
     known_writes: WriteSet,
     first_dot: Dot,
     changes: Vec<u8>,
@@ -120,6 +121,8 @@ struct Node {
     /// The dot of a host's next change. Without one, that creates a writer.
     next_dot: Option<Dot>,
     is_in_other_boot: bool,
+    /// A host's first write chooses it.
+    table_id: Option<u64>,
 }
 
 /// The port of a row is the index of its write plus one.
@@ -137,8 +140,8 @@ impl Node {
         let region = table.add_region("nrt").unwrap();
         let mut replica = Replica::new(NodeId(1), table.add_owner("owner", region).unwrap());
         replica.history.set_live_boot_id(LIVE_BOOT_ID);
-        let (known_writes, shown_versions, next_dot, is_in_other_boot) = Default::default();
-        Self { replica, store: Store::new(table), known_writes, shown_versions, next_dot, is_in_other_boot }
+        let (known_writes, shown_versions, next_dot, is_in_other_boot, table_id) = Default::default();
+        Self { replica, store: Store::new(table), known_writes, shown_versions, next_dot, is_in_other_boot, table_id }
     }
 
     fn commit_rows(&mut self) {
@@ -271,15 +274,16 @@ impl World {
         let (node, index) = (&mut self.nodes[host], self.writes.len());
         let Some(changes) = node.encode_request(request, index) else { return };
         let (history, is_live_boot) = (&mut node.replica.history, !node.is_in_other_boot);
+        let table_id = *node.table_id.get_or_insert(index as u64 + 1);
         let first_dot = node.next_dot.unwrap_or_else(|| {
             let id = WriterId(crate::encoding::hash_pair(index as u64, 1) >> 16);
             let boot_id = LIVE_BOOT_ID + u64::from(!is_live_boot);
-            let record = history.get_lineage().create_record(id, boot_id, 1, history.get_seen());
+            let record = history.get_lineage().create_record(id, boot_id, table_id, history.get_seen());
             assert!(history.insert_records([&record]));
             record.get_dot().get_next()
         });
         let (known_writes, writers) = (node.known_writes.clone(), history.copy_writers(&DotSet::default()));
-        self.writes.push(Write { request, is_live_boot, known_writes, first_dot, changes, writers });
+        self.writes.push(Write { request, is_live_boot, table_id, known_writes, first_dot, changes, writers });
         node.apply_write(index, &self.writes[index]);
         node.next_dot = Some(first_dot.writer.get_dot(node.replica.get_seen().get_writer_end(first_dot.writer)));
     }
@@ -349,9 +353,10 @@ impl World {
         if self.nodes[0].find_row(key).is_some_and(|row| row.write_index > last_index) {
             return false;
         }
-        // A verdict repeats its row, which any delete that the verdict did not know may have ended.
+        // A verdict relists a deleted row. One from the table of its write leaves no proof that the row is not deleted.
+        let is_in_doubt = |verdict: &Write| last.request != Request::Start(key) || verdict.table_id == last.table_id;
         let mut later_writes = self.iter_known_writes(0).filter(|(index, _)| *index > last_index);
-        if later_writes.any(|(_, write)| write.request == Request::Verdict(key))
+        if later_writes.any(|(_, write)| write.request == Request::Verdict(key) && is_in_doubt(write))
             && self.nodes[0].replica.history.get_lineage().is_forked()
         {
             return false;
@@ -418,4 +423,30 @@ proptest! {
         prop_assert_eq!(rows, [Some((Standing::Current, true)), None, Some((Standing::Current, false))]);
         prop_assert!(!peer.replica.is_drained());
     }
+}
+
+/// Returns the standing of a row that both hosts have, after one has made a verdict on it and the other `request`.
+fn merge_verdict_with_concurrent_request(verdict_host: usize, request: Request) -> Option<Standing> {
+    let mut world = World::run_steps(&[
+        Step::Write { host: 0, request: Request::Start(0) },
+        Step::SaveBackup { host: 0 },
+        Step::ReplaceDisk { host: 1, has_backup: true },
+        Step::Write { host: verdict_host, request: Request::Verdict(0) },
+        Step::Write { host: 1 - verdict_host, request },
+        Step::Write { host: 1 - verdict_host, request: Request::DeleteMany },
+    ]);
+    world.sync_all_nodes();
+    world.nodes[NODE_COUNT - 1].find_row(0).map(|row| row.standing)
+}
+
+#[test]
+fn verdict_after_a_disk_loss_is_a_conflict_only_if_a_lost_delete_has_ended_its_row() {
+    assert_eq!(merge_verdict_with_concurrent_request(1, Request::Delete(1)), Some(Standing::Current));
+    assert_eq!(merge_verdict_with_concurrent_request(1, Request::Delete(0)), Some(Standing::Conflict));
+}
+
+#[test]
+#[should_panic(expected = "K603")]
+fn lost_verdict_is_no_conflict_after_deletes_of_other_rows() {
+    assert_eq!(merge_verdict_with_concurrent_request(0, Request::Delete(1)), Some(Standing::Current), "K603");
 }

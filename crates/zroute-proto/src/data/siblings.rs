@@ -72,6 +72,10 @@ impl Siblings {
         self.0.as_ref().map_or(0, |map| map.entry_count)
     }
 
+    pub(crate) fn count_keys(&self) -> usize {
+        self.0.as_ref().map_or(0, |map| map.entries_by_id.len())
+    }
+
     /// Returns the encoded size of the entries.
     pub(crate) fn count_bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |map| map.byte_count)
@@ -114,10 +118,14 @@ impl Siblings {
     }
 }
 
-/// A verdict has a dot of its own, but supersedes only what the client's write that it repeats has superseded.
+/// A verdict has a dot of its own, but supersedes only what the client's write that it repeats has superseded, and
+/// that write's entries from its own table. One from another table stays, as the proof that no other history has
+/// deleted the row.
 fn is_superseded(lineage: &Lineage, earlier: &Entry<'_>, later: &Entry<'_>) -> bool {
     let write_dot = later.change.get_write_dot(later.dot);
-    let is_same_line = earlier.dot.writer == later.dot.writer || earlier.change.get_write_dot(earlier.dot) == write_dot;
+    let is_same_line = earlier.dot.writer == later.dot.writer
+        || (earlier.change.get_write_dot(earlier.dot) == write_dot
+            && !lineage.have_different_tables(earlier.dot.writer, later.dot.writer));
     lineage.is_before(earlier.dot, if is_same_line { later.dot } else { write_dot })
 }
 
@@ -128,13 +136,18 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
     let get_write_dot = |entry: &Entry<'_>| entry.change.get_write_dot(entry.dot);
     let get_state = |entry: &Entry<'_>| entry.change.content.map(|content| content.state);
     let get_standing = |entry: &Entry<'_>| {
-        entry.change.get_standing(history.get_standing(entry.change.id, entry.dot, get_write_dot(entry)))
+        let (id, write_dot) = (entry.change.id, get_write_dot(entry));
+        let mut repeats = entries.iter().filter(|other| get_write_dot(other) == write_dot);
+        let may_be_deleted = repeats.all(|repeat| history.may_be_deleted(id, repeat.dot, write_dot));
+        entry.change.get_standing(history.derive_standing(entry.dot, write_dot, may_be_deleted))
     };
     // A verdict on a write that another has superseded counts only for the key's version. That write may be unseen.
     let is_obsolete = |entry: &&Entry<'_>| {
-        entries
-            .iter()
-            .any(|other| history.get_lineage().is_unseen_dot_before(get_write_dot(entry), get_write_dot(other)))
+        entries.iter().any(|other| {
+            let (lineage, write_dot) = (history.get_lineage(), get_write_dot(entry));
+            lineage.is_unseen_dot_before(write_dot, get_write_dot(other))
+                || (write_dot == get_write_dot(other) && lineage.is_before(entry.dot, other.dot))
+        })
     };
     let candidates = || entries.iter().filter(|entry| !is_obsolete(entry));
     let get_priority = |entry: &&Entry<'_>| {

@@ -402,9 +402,15 @@ impl History {
     /// Returns the standing of the only entry of `id`. It has `dot`, and is or repeats the client's write `write_dot`.
     #[inline]
     pub(crate) fn get_standing(&self, id: &str, dot: Dot, write_dot: Dot) -> Standing {
+        self.derive_standing(dot, write_dot, self.may_be_deleted(id, dot, write_dot))
+    }
+
+    /// Like [`Self::get_standing`], for one of several entries.
+    #[inline]
+    pub(crate) fn derive_standing(&self, dot: Dot, write_dot: Dot, may_be_deleted: bool) -> Standing {
         if self.is_unlisted || self.is_hidden(write_dot) {
             Standing::Removed
-        } else if self.lineage.is_forked() && self.may_be_deleted(id, dot, write_dot) {
+        } else if may_be_deleted {
             Standing::Conflict
         } else if !self.is_of_live_boot(dot) {
             Standing::OtherBoot
@@ -415,7 +421,12 @@ impl History {
         }
     }
 
-    fn may_be_deleted(&self, id: &str, dot: Dot, write_dot: Dot) -> bool {
+    /// Returns whether a delete that has not superseded the entry with `dot` may have ended the write `write_dot`.
+    #[inline]
+    pub(crate) fn may_be_deleted(&self, id: &str, dot: Dot, write_dot: Dot) -> bool {
+        if !self.lineage.is_forked() {
+            return false;
+        }
         let may_be_forgotten = |rare: &Exceptions| {
             let dots =
                 if dot.writer == write_dot.writer { &rare.possibly_deleted } else { &rare.possibly_deleted_repeats };

@@ -89,6 +89,12 @@ impl Lineage {
         id == WriterId::LEGACY || self.find_writer(id).is_some()
     }
 
+    /// Returns whether both writers have records, and those name different tables.
+    pub(crate) fn have_different_tables(&self, first: WriterId, second: WriterId) -> bool {
+        let records = self.find_record(first).zip(self.find_record(second));
+        records.is_some_and(|(first, second)| first.table_id != second.table_id)
+    }
+
     pub(crate) fn count_records(&self) -> usize {
         self.writers.len()
     }

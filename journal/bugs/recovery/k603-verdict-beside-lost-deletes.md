@@ -1,0 +1,24 @@
+# K603: a verdict beside another history's forgotten deletes
+
+**Cause.** A verdict replaced its row, so a merge dropped the client's write in both histories. Nobody could then tell whether the other history's forgotten deletes
+had ended it, and the row became a conflict.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore the verdict's own dot | It routes a deleted row |
+| Drop a verdict whose write is seen and not held | A key that the other history writes again then shows a lower version (P2) |
+| A replicated set of ended writes | Not built. Every snapshot must also name the writes that its verdicts repeat, and the set must reach the log and the table's journal, since its loss routes a deleted row |
+| No verdict supersedes its write | Exact, but every checked row then has a sibling outside the table, on every node, and every verdict takes the slow path |
+| No verdict supersedes an entry of another writer | Each failed `fsync` and the upgrade would give all checked rows siblings |
+| No verdict supersedes an entry from another table | Chosen. It costs a sibling only after the loss of a table within one boot, and only until a client writes the row |
+
+**Fix.** The earlier entry is an ordinary part of the lattice, so a delete in any history ends it, also a forgotten one. While it is held, the verdict is no conflict.
+The receivers' budget no longer counts a key's first sibling, so all 250,000 rows of an owner can have one.
+
+**Tests.** `verdict_beside_lost_deletes_unroutes_healthy_row.py`, and the merge's property test, whose exemption for verdicts is narrower. That passed 60,000 cases.
+
+**What remains.** Both cases list a conflict and route nothing, so they lose no write and undo no stop.
+
+- The verdict is the lost change, and the deletes follow the disk loss. Its writer could not know that a fork would come, so only the fourth option fixes it.
+  `lost_verdict_is_no_conflict_after_deletes_of_other_rows` is expected to fail.
+- A deleted row with a concurrent verdict is listed. That needs the third option.
