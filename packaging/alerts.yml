@@ -30,6 +30,14 @@ groups:
         annotations:
           summary: The disk is full, failing or stalled, so this server cannot record that an instance stopped.
           runbook: runbook.md#full-or-stalled-disk
+      - alert: ZrouteRoutesLost
+        expr: |
+          quantile by (job) (0.5, 1 - zroute_routable_rows / (max_over_time(zroute_routable_rows[10m]) > 0)) > 0.25
+          and quantile by (job) (0.5, max_over_time(zroute_routable_rows[10m]) - zroute_routable_rows) >= 10
+        labels: { severity: critical }
+        annotations:
+          summary: "Routes that have ended within 10 minutes, as most agents see it: {{ $value | humanizePercentage }}."
+          runbook: runbook.md#bad-release
       - alert: ZrouteServersDead
         expr: quantile by (job) (0.5, zroute_members{status="dead"}) > 0
         for: 5m

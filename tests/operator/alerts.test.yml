@@ -39,6 +39,30 @@ tests:
           - { labels: '{alertname="ZrouteServersDead"}', value: 1 }
           - { labels: '{alertname="ZrouteNodeCutOff", instance="c"}', value: 1 }
 
+  - name: only a sudden and large loss of routes on most agents raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'zroute_routable_rows{job="release", instance="a"}', values: 1000x19 0x20 }
+      - { series: 'zroute_routable_rows{job="release", instance="b"}', values: 1000x19 0x20 }
+      - { series: 'zroute_routable_rows{job="gradual", instance="a"}', values: 1000-10x40 }
+      - { series: 'zroute_routable_rows{job="small", instance="a"}', values: 9x19 0x20 }
+      - { series: 'zroute_routable_rows{job="empty", instance="a"}', values: 0x40 }
+      - { series: 'zroute_routable_rows{job="one-agent", instance="a"}', values: 1000x19 0x20 }
+      - { series: 'zroute_routable_rows{job="one-agent", instance="b"}', values: 1000x40 }
+      - { series: 'zroute_routable_rows{job="one-agent", instance="c"}', values: 1000x40 }
+    promql_expr_test:
+      - expr: count by (alertname, job) (count_over_time(ALERTS{alertstate="firing"}[40m]))
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="ZrouteRoutesLost", job="release"}', value: 1 }]
+    alert_rule_test:
+      - alertname: ZrouteRoutesLost
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: release, severity: critical }
+            exp_annotations:
+              summary: "Routes that have ended within 10 minutes, as most agents see it: 100%."
+              runbook: runbook.md#bad-release
+
   - name: every other alert fires on its condition
     interval: 1m
     input_series:

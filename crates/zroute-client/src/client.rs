@@ -14,6 +14,9 @@ use crate::{
     WriteResult,
 };
 
+/// The header that names a writer in the history.
+pub const ACTOR_HEADER: &str = "zroute-actor";
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the agent's idle timeout, so that no request is sent on a connection that the agent is closing.
@@ -26,6 +29,8 @@ pub struct Client {
     base_url: Url,
     token: Option<String>,
     timeout: Duration,
+    actor: Option<String>,
+    is_forced: bool,
     http: reqwest::Client,
 }
 
@@ -44,13 +49,33 @@ impl Client {
         let base_url = Url::parse(&format!("http://{authority}"))
             .map_err(|error| Error::Connect { address: address.clone(), cause: error.to_string() })?;
         let http = builder.build().map_err(|error| Error::from_transport(address, &error))?;
-        Ok(Self { address: address.clone(), base_url, token: token.map(str::to_owned), timeout: DEFAULT_TIMEOUT, http })
+        Ok(Self {
+            address: address.clone(),
+            base_url,
+            token: token.map(str::to_owned),
+            timeout: DEFAULT_TIMEOUT,
+            actor: None,
+            is_forced: false,
+            http,
+        })
     }
 
     /// Sets the time limit of a request, 60 s by default. For a stream it applies until the response starts.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Names this client's writes of rows in the history. `actor` has up to 63 printable ASCII characters.
+    #[must_use]
+    pub fn with_actor(self, actor: Option<&str>) -> Self {
+        Self { actor: actor.map(str::to_owned), ..self }
+    }
+
+    /// Exempts this client's writes from the agent's `max-route-removal`.
+    #[must_use]
+    pub fn with_force(self, is_forced: bool) -> Self {
+        Self { is_forced, ..self }
     }
 
     /// Returns the agent's address.
@@ -105,7 +130,7 @@ impl Client {
 
     /// Makes the node's instances unroutable in the whole fleet, or routable again.
     pub async fn set_drained(&self, drained: bool) -> Result<u64, Error> {
-        self.write(self.build_request(get_switch_method(drained), &["v1", "drain"])).await
+        Ok(self.fetch::<WriteResult>(self.build_request(get_switch_method(drained), &["v1", "drain"])).await?.version)
     }
 
     /// Waits up to `timeout` until every member's lookups show the agent's own changes up to `version`, or all of them.
@@ -261,8 +286,13 @@ impl Client {
         self.write(self.build_request(method, path_segments).header(CONTENT_TYPE, "application/json").body(body)).await
     }
 
+    fn add_write_options(&self, request: RequestBuilder) -> RequestBuilder {
+        let request = if self.is_forced { request.query(&[("force", true)]) } else { request };
+        self.actor.iter().fold(request, |request, actor| request.header(ACTOR_HEADER, actor))
+    }
+
     async fn write(&self, request: RequestBuilder) -> Result<u64, Error> {
-        match self.fetch(request).await? {
+        match self.fetch(self.add_write_options(request)).await? {
             WriteResult { version, dropped_metadata_count: 0 } => Ok(version),
             WriteResult { version, dropped_metadata_count } => {
                 Err(Error::MetadataDropped { version, row_count: dropped_metadata_count })

@@ -27,7 +27,7 @@ mod selection;
 mod watch;
 
 pub use address::{ApiAddress, DEFAULT_API_ADDRESS};
-pub use client::Client;
+pub use client::{ACTOR_HEADER, Client};
 pub use diagnostics::{
     AppSummary, Apps, ChangeCount, ExplainedInstance, Explanation, Quarantine, QuarantineEntry, Top, Verdict,
 };

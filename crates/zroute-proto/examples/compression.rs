@@ -111,6 +111,7 @@ fn create_batches(kind: RowKind, item_count: usize, change_count: usize) -> anyh
                 change_count: change_count as u32,
                 commit_time_ms: 0,
                 replaces_route: false,
+                actor: None,
             };
             batch.extend(postcard::to_stdvec(&header.encode(&changes))?);
         }
@@ -129,6 +130,7 @@ fn main() -> anyhow::Result<()> {
             change_count: ROW_COUNT as u32,
             commit_time_ms: 0,
             replaces_route: false,
+            actor: None,
         };
         let validate = |encoded: &Bytes| SealedTransaction::decode(encoded.clone())?.validate();
         let decompress = |encoded: &Bytes| validate(encoded).expect("the rows are valid").changes;

@@ -46,6 +46,9 @@ pub struct Config {
     pub max_changes_per_second: u32,
     /// Number of changes that this node accepts at once above that rate.
     pub max_burst_changes: u32,
+    /// Refuses a client's write that ends too many of this node's routes, which contains a faulty orchestrator. It is
+    /// off by default because it also delays real stops. See `journal/design/change-history.md`.
+    pub max_route_removal: Option<RouteRemovalLimit>,
     /// Fleet-wide row count above which this node refuses its own new rows beyond its fair share. It defers a peer that alone has twice as many.
     pub max_table_rows: usize,
     /// The same limit in bytes of the route table.
@@ -56,6 +59,21 @@ pub struct Config {
     pub trace_transactions: bool,
     /// Flooding parameters.
     pub tuning: Tuning,
+}
+
+/// The share of a node's routes that clients may end within a sliding window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RouteRemovalLimit {
+    /// Of the most routes that the node has had within the window.
+    pub percent: u8,
+    /// The length of the window.
+    pub window: Duration,
+}
+
+impl std::fmt::Display for RouteRemovalLimit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}%/{:?}", self.percent, self.window)
+    }
 }
 
 impl Config {
@@ -75,6 +93,7 @@ impl Config {
             retention: Duration::from_secs(72 * 3600),
             max_changes_per_second: 10_000,
             max_burst_changes: 500_000,
+            max_route_removal: None,
             max_table_rows: 8_000_000,
             max_table_bytes: 3 << 30,
             page_limits: PageLimits::default(),

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::config::Contacts;
+use crate::config::{Contacts, RouteRemovalLimit};
+use crate::data::actor::Actor;
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
 use crate::data::store::CapturedChanges;
@@ -41,6 +42,30 @@ pub enum Write {
     BackupMute(String),
 }
 
+/// What a client says about a write besides its changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteOptions {
+    /// Names the client in the history.
+    pub actor: Option<Actor>,
+    /// [`crate::Config::max_route_removal`] neither refuses nor counts the write.
+    pub is_forced: bool,
+}
+
+/// A write with its options.
+#[derive(Clone, Debug)]
+pub struct WriteRequest {
+    /// What changes.
+    pub write: Write,
+    /// The options.
+    pub options: WriteOptions,
+}
+
+impl From<Write> for WriteRequest {
+    fn from(write: Write) -> Self {
+        Self { write, options: WriteOptions::default() }
+    }
+}
+
 /// A failed write or sync of the log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
@@ -74,6 +99,21 @@ pub enum WriteError {
     /// The write would exceed a limit on stored rows or bytes.
     #[error("{0}")]
     OverQuota(String),
+    /// The write would exceed [`crate::Config::max_route_removal`].
+    #[error(
+        "the write would end {ended_count} routes, but max-route-removal {limit} allows only {remaining_count} more \
+         of this server's {route_count}"
+    )]
+    RouteRemoval {
+        /// The routes that the write ends.
+        ended_count: usize,
+        /// The routes that a write may end now.
+        remaining_count: usize,
+        /// The most routes that this node has had within the window.
+        route_count: usize,
+        /// The setting.
+        limit: RouteRemovalLimit,
+    },
     /// The log could not be written.
     #[error("cannot write the log: {0}")]
     Disk(DiskError),

@@ -118,6 +118,7 @@ pub(crate) fn create_transaction(offset: u64) -> Transaction {
         change_count: 1,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     };
     Transaction { header, changes: create_changes(&format!("row-{offset}")).share_encoding() }
 }

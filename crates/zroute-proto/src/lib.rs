@@ -41,8 +41,9 @@ mod topology;
 pub mod wire;
 mod writer;
 
-pub use config::{Config, Contacts, FloodingTopology, PageLimits, StartError, Startup, Tuning};
+pub use config::{Config, Contacts, FloodingTopology, PageLimits, RouteRemovalLimit, StartError, Startup, Tuning};
 pub use counters::Counter;
+pub use data::actor::{Actor, InvalidActor, MAX_ACTOR_BYTES};
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
@@ -54,7 +55,9 @@ pub use data::store::{CapturedChanges, CapturedRow, MAX_CAPTURED_BYTES, OmittedA
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::write_mark::UnknownVersion;
 pub use detector::OVERDUE_LAG;
-pub use event::{DiskError, Event, PropagationReport, Rejection, WaitId, Write, WriteError, WriteId};
+pub use event::{
+    DiskError, Event, PropagationReport, Rejection, WaitId, Write, WriteError, WriteId, WriteOptions, WriteRequest,
+};
 pub use identity::deletes::{KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 pub use identity::dots::{Dot, DotRange, DotSet, WriterId};
 pub use identity::history::HistoryDelta;

@@ -133,6 +133,7 @@ fn partly_applied_transaction_of_0_3_0_is_completed_without_the_log() {
         change_count: 2,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     };
     let (encoded, header_length) = (header.encode(&changes), postcard::to_stdvec(&(0_u8, header)).unwrap().len());
     let legacy_header = postcard::to_stdvec(&(0_u8, owner, first_version, 0_u64, 2_u32, 1_u64)).unwrap();

@@ -96,6 +96,7 @@ impl Workload {
                 change_count,
                 commit_time_ms: 0,
                 replaces_route: false,
+                actor: None,
             }
             .encode(&changes)
         });

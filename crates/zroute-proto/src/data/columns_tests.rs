@@ -52,6 +52,7 @@ fn generate_items() -> impl Strategy<Value = Vec<u8>> {
             change_count: changes.len() as u32,
             commit_time_ms: 0,
             replaces_route: false,
+            actor: [None, Some("a"), Some("deploy/v812")][first_version as usize % 3].map(|name| name.parse().unwrap()),
         };
         let (encoded, mut item) = (header.encode(&changes.concat()), Vec::new());
         let content = apply_edits(encoded[..encoded.len() - CHECKSUM_BYTES].into(), &edits);
@@ -114,6 +115,7 @@ fn encode_single_upserts(item_count: u64) -> Vec<u8> {
             change_count: 1,
             commit_time_ms: 0,
             replaces_route: false,
+            actor: None,
         };
         append_bytes(&mut items, &header.encode(&encode_upserts(offset..offset + 1, &[])));
     }
@@ -129,6 +131,7 @@ fn transaction_of_many_frames_is_within_a_byte_per_row_of_its_entropy() {
         change_count: 20_000,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     };
     let changes = encode_upserts(0..20_000, &[]);
     let encoded = header.encode(&changes);
@@ -157,4 +160,20 @@ fn repeated_value_does_not_expand_far_beyond_the_declared_length() {
     compress_changes(&mut frame, &encode_upserts(0..100, &[7; 1000]), 0);
     assert!(decompress_changes(&mut output, &frame, 5000).is_err());
     assert!((5000..6100).contains(&output.len()), "{} bytes", output.len());
+}
+
+#[test]
+fn actor_takes_no_byte_if_absent_and_about_one_in_a_pack() {
+    let plain_items = encode_single_upserts(250);
+    let (mut decoder, mut named_items) = (Decoder(&plain_items), Vec::new());
+    while let Some(item) = decoder.take_bytes() {
+        let plain = SealedTransaction::decode(item.to_vec().into()).unwrap().validate().unwrap();
+        let header = TransactionHeader { actor: Some("deploy/v812".parse().unwrap()), ..plain.header };
+        let named = header.encode(&plain.changes);
+        assert_eq!(named.len(), item.len() + 1 + "deploy/v812".len());
+        assert_eq!(SealedTransaction::decode(named.clone()).unwrap().header, header);
+        append_bytes(&mut named_items, &named);
+    }
+    let [plain_length, named_length] = [plain_items, named_items].map(|items| compress_items(Vec::new(), &items).len());
+    assert!(named_length < plain_length + 250, "{named_length} bytes with an actor, {plain_length} without");
 }

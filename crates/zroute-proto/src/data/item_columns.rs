@@ -3,8 +3,11 @@
 //! The uncompressed transactions among them share their dictionaries, and omit their checksums. The reader computes
 //! those again and compares their sum with that of the owners', so the check still spans the whole path.
 
+use super::actor::Actor;
 use super::change_columns::{ChangeReader, ChangeWriter, skip_changes};
-use super::columns::{Column, ColumnReader, ColumnWriter, read_columns};
+use super::columns::{
+    Column, ColumnReader, ColumnWriter, DictionaryColumns, DictionaryReader, DictionaryWriter, read_columns,
+};
 use super::decoder::Decoder;
 use super::encoder::{append_bytes, append_varint};
 use super::label::NodeId;
@@ -17,6 +20,11 @@ use crate::rejection::InputError;
 
 /// The length that an uncompressed block declares.
 const UNCOMPRESSED_BLOCK: u8 = 0;
+/// The flags of a header, which are stored below its change count.
+const REPLACES_ROUTE_FLAG: usize = 1;
+const ACTOR_FLAG: usize = 2;
+const FLAG_BITS: u32 = 2;
+const ACTOR_COLUMNS: DictionaryColumns = DictionaryColumns { indexes: Column::OriginIndexes, values: Column::Verbatim };
 
 /// Returns the header and the changes of `item`, if it is a transaction that the columns restore exactly.
 fn split_transaction(item: &[u8]) -> Option<(TransactionHeader, &[u8])> {
@@ -39,11 +47,19 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
     let (mut writer, mut change_writer, mut checksum_sum) = (ColumnWriter::default(), ChangeWriter::default(), 0u64);
     // The index of each owner and writer, from 1, and the version after its previous transaction.
     let mut origins = HashMap::<(NodeId, WriterId), (usize, u64)>::default();
-    let mut previous_time_ms = 0;
+    let (mut previous_time_ms, mut actors) = (0, DictionaryWriter::default());
     while let Some((item, rest)) = split_item(items) {
         items = rest;
         let Some((
-            TransactionHeader { owner, writer: writer_id, first_version, change_count, commit_time_ms, replaces_route },
+            TransactionHeader {
+                owner,
+                writer: writer_id,
+                first_version,
+                change_count,
+                commit_time_ms,
+                replaces_route,
+                actor,
+            },
             changes,
         )) = split_transaction(item)
         else {
@@ -51,7 +67,8 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
             append_bytes(writer.get_column(Column::Verbatim), item);
             continue;
         };
-        append_varint(writer.get_column(Column::ChangeCounts), 2 * change_count as usize + usize::from(replaces_route));
+        let flags = usize::from(replaces_route) * REPLACES_ROUTE_FLAG + usize::from(actor.is_some()) * ACTOR_FLAG;
+        append_varint(writer.get_column(Column::ChangeCounts), (change_count as usize) << FLAG_BITS | flags);
         let new_index = origins.len() + 1;
         let (index, next_version) = origins.entry((owner, writer_id)).or_insert_with(|| {
             writer.get_column(Column::Origins).extend([owner.0, writer_id.0].map(u64::to_le_bytes).as_flattened());
@@ -65,6 +82,11 @@ pub(super) fn compress_items(mut output: Vec<u8>, mut items: &[u8]) -> Vec<u8> {
             commit_time_ms,
         );
         *next_version = first_version + u64::from(change_count);
+        if let Some(actor) = actor {
+            // The actor ends the header.
+            let end = item.len() - CHECKSUM_BYTES - changes.len() - size_of_val(&UNCOMPRESSED_BLOCK);
+            actors.write_value(&mut writer, ACTOR_COLUMNS, &item[end - actor.as_bytes().len()..end]);
+        }
         change_writer.write_changes(&mut writer, changes);
         checksum_sum = checksum_sum.wrapping_add(get_checksum(item));
     }
@@ -79,13 +101,14 @@ struct ItemReader<'a> {
     changes: ChangeReader<'a>,
     /// The header of the previous transaction of each owner and writer.
     origins: Vec<TransactionHeader>,
+    actors: DictionaryReader<'a>,
     previous_time_ms: u64,
     transaction: Vec<u8>,
     checksum_sum: u64,
 }
 
 impl<'a> ItemReader<'a> {
-    /// `flagged_count` is twice the number of changes, plus one for [`TransactionHeader::replaces_route`].
+    /// `flagged_count` has the number of changes above [`FLAG_BITS`] flags.
     fn read_header(&mut self, reader: &mut ColumnReader<'a>, flagged_count: usize) -> Option<TransactionHeader> {
         let mut index = reader.get_column(Column::OriginIndexes).take_length()?;
         if index == 0 {
@@ -100,6 +123,7 @@ impl<'a> ItemReader<'a> {
                 change_count: 0,
                 commit_time_ms: 0,
                 replaces_route: false,
+                actor: None,
             });
             index = self.origins.len();
         }
@@ -108,7 +132,12 @@ impl<'a> ItemReader<'a> {
             reader.read_delta(Column::Offsets, header.first_version.wrapping_add(header.change_count.into()))?;
         header.commit_time_ms = reader.read_delta(Column::WriteTimes, self.previous_time_ms)?;
         self.previous_time_ms = header.commit_time_ms;
-        (header.change_count, header.replaces_route) = ((flagged_count / 2).try_into().ok()?, flagged_count % 2 == 1);
+        header.change_count = (flagged_count >> FLAG_BITS).try_into().ok()?;
+        header.replaces_route = flagged_count & REPLACES_ROUTE_FLAG != 0;
+        header.actor = match flagged_count & ACTOR_FLAG {
+            0 => None,
+            _ => Some(Actor::from_bytes(self.actors.read_value(reader, ACTOR_COLUMNS)?).ok()?),
+        };
         Some(*header)
     }
 
@@ -121,7 +150,7 @@ impl<'a> ItemReader<'a> {
         let prefix = (TRANSACTION_KIND, self.read_header(reader, flagged_count)?, UNCOMPRESSED_BLOCK);
         self.transaction.clear();
         let mut transaction = encode_into(std::mem::take(&mut self.transaction), &prefix);
-        self.changes.read_changes(reader, flagged_count / 2, &mut transaction, max_length)?;
+        self.changes.read_changes(reader, flagged_count >> FLAG_BITS, &mut transaction, max_length)?;
         self.transaction = append_checksum(transaction);
         self.checksum_sum = self.checksum_sum.wrapping_add(get_checksum(&self.transaction));
         Some(&self.transaction)

@@ -1,5 +1,6 @@
 //! Rows, transactions, snapshots and the merge rule. Nothing here knows about peers or time.
 
+pub(crate) mod actor;
 pub(crate) mod change;
 mod change_columns;
 pub(crate) mod change_set;

@@ -16,7 +16,7 @@ use crate::limits::{MAX_ATOMIC_CHANGES, MAX_TRANSACTION_BYTES};
 use crate::rejection::{InputError, contain_panic};
 
 /// The item kind and the header take less than this, even with redundant bytes in their numbers.
-const MAX_HEADER_BYTES: usize = 64;
+const MAX_HEADER_BYTES: usize = 80 + super::actor::MAX_ACTOR_BYTES;
 
 /// Returns the header of the transaction that `encoded[..end]` begins, and the range of what follows it.
 fn read_header(encoded: &Rope, end: usize) -> Result<(TransactionHeader, Range<usize>), InputError> {

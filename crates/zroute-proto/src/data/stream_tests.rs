@@ -50,7 +50,7 @@ proptest! {
             *index.get_mut(&mut changes) = byte;
         }
         let change_count = (change_count as u32).saturating_add_signed(count_error);
-        let header = TransactionHeader { owner: NodeId(1), writer: WRITER, first_version: 1, change_count, commit_time_ms: 0, replaces_route: false };
+        let header = TransactionHeader { owner: NodeId(1), writer: WRITER, first_version: 1, change_count, commit_time_ms: 0, replaces_route: false, actor: None };
         let mut content = match is_compressed {
             true => header.encode(&changes).split_last_chunk::<CHECKSUM_BYTES>().unwrap().0.to_vec(),
             false => [encode_into(Vec::new(), &(TRANSACTION_KIND, header, 0u8)), changes].concat(),

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::actor::Actor;
 use super::change::validate_changes;
 use super::compression::{BlockWriter, FRAME_BYTES, RawContent, get_raw_length, read_block};
 use super::label::NodeId;
@@ -26,6 +27,7 @@ const ID_SET_BYTES_PER_CHANGE: usize = 12;
 
 /// The owner, dots and time of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "TaggedHeader", into = "TaggedHeader")]
 pub struct TransactionHeader {
     /// The node that committed the transaction.
     pub owner: NodeId,
@@ -39,6 +41,46 @@ pub struct TransactionHeader {
     pub commit_time_ms: u64,
     /// A change gives a routed row another address or app, or ends a named port, which stops a route. Only the owner can tell.
     pub replaces_route: bool,
+    /// The client that has named itself. Only the history reads it.
+    pub actor: Option<Actor>,
+}
+
+/// The serialized form of a [`TransactionHeader`], in which an absent actor takes no byte.
+#[derive(Serialize, Deserialize)]
+struct TaggedHeader(NodeId, WriterId, u64, u32, u64, OptionalFields);
+
+#[derive(Serialize, Deserialize)]
+enum OptionalFields {
+    None,
+    ReplacesRoute,
+    Actor(Actor),
+    ReplacesRouteAndActor(Actor),
+}
+
+impl From<TransactionHeader> for TaggedHeader {
+    #[inline]
+    fn from(header: TransactionHeader) -> Self {
+        let fields = match (header.replaces_route, header.actor) {
+            (false, None) => OptionalFields::None,
+            (true, None) => OptionalFields::ReplacesRoute,
+            (false, Some(actor)) => OptionalFields::Actor(actor),
+            (true, Some(actor)) => OptionalFields::ReplacesRouteAndActor(actor),
+        };
+        Self(header.owner, header.writer, header.first_version, header.change_count, header.commit_time_ms, fields)
+    }
+}
+
+impl From<TaggedHeader> for TransactionHeader {
+    #[inline]
+    fn from(TaggedHeader(owner, writer, first_version, change_count, commit_time_ms, fields): TaggedHeader) -> Self {
+        let (replaces_route, actor) = match fields {
+            OptionalFields::None => (false, None),
+            OptionalFields::ReplacesRoute => (true, None),
+            OptionalFields::Actor(actor) => (false, Some(actor)),
+            OptionalFields::ReplacesRouteAndActor(actor) => (true, Some(actor)),
+        };
+        Self { owner, writer, first_version, change_count, commit_time_ms, replaces_route, actor }
+    }
 }
 
 impl TransactionHeader {

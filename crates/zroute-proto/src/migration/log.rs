@@ -145,6 +145,7 @@ pub(crate) fn decode_transaction(format_version: u32, encoded: Bytes) -> Result<
         change_count,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     };
     if header.get_versions().end > VERSION_LIMIT {
         return Err(RejectionReason::Malformed.with_detail(format!("invalid transaction header {header:?}")));

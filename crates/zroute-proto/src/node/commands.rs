@@ -9,7 +9,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::CheckFailure;
 use crate::data::label::NodeId;
 use crate::data::write_mark::UnknownVersion;
-use crate::event::{DiskError, Event, WaitId, Write, WriteError, WriteId};
+use crate::event::{DiskError, Event, WaitId, WriteError, WriteId, WriteRequest};
 use crate::lifecycle::Lifecycle;
 use crate::propagation::WaitRequest;
 use crate::timers::Time;
@@ -30,12 +30,12 @@ pub enum RemoveError {
 
 impl Node {
     /// Submits a write. [`Event::WriteDone`] reports its outcome. Writes take effect in the order submitted.
-    pub fn submit_write(&mut self, now: Time, id: WriteId, write: Write) {
+    pub fn submit_write(&mut self, now: Time, id: WriteId, request: impl Into<WriteRequest>) {
         self.observe_time(now);
         if self.leave_write.is_some() {
             return self.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::NotReady) });
         }
-        self.with_writer(|writer, cx| writer.submit_write(cx, id, write));
+        self.with_writer(|writer, cx| writer.submit_write(cx, id, request));
     }
 
     /// Reports the hypervisor's counter of restores, if the host has one. The driver reads it before each [`Self::advance`],

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::Node;
 use crate::data::change_set::ChangeSet;
-use crate::event::{Event, Write, WriteId};
+use crate::event::{Event, Write, WriteId, WriteOptions, WriteRequest};
 use crate::network::{Channel, ConnectionId};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer};
@@ -42,7 +42,8 @@ impl Node {
         if !self.is_fresh() || self.count_required_holders() > self.list_joined_links().len() {
             return Err(LeaveError::Disconnected);
         }
-        self.submit_write(now, id, Write::Replace(ChangeSet::default()));
+        let options = WriteOptions { is_forced: true, ..WriteOptions::default() };
+        self.submit_write(now, id, WriteRequest { write: Write::Replace(ChangeSet::default()), options });
         self.leave_write = Some(id);
         self.advance_leave();
         Ok(())

@@ -14,6 +14,7 @@ mod plan;
 mod recovery;
 mod repeats;
 mod restores;
+mod route_removal;
 mod stall;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use self::recovery::Recovery;
 pub(crate) use self::recovery::RecoveryScope;
 use self::repeats::MemberLoss;
 use self::restores::Continuity;
+use self::route_removal::RouteRemovals;
 use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
@@ -45,7 +47,7 @@ use crate::data::page::PageRequest;
 use crate::data::transaction::Transaction;
 use crate::encoding::HashMap;
 use crate::environment::Environment;
-use crate::event::{Event, Write, WriteError, WriteId};
+use crate::event::{Event, Write, WriteError, WriteId, WriteOptions, WriteRequest};
 use crate::identity::dots::{DotRange, DotSet};
 use crate::rate_limiter::RateLimiter;
 use crate::replicas::ReplicaStore;
@@ -62,6 +64,7 @@ const MAX_PENDING_BYTES: usize = 192 << 20;
 struct QueuedWrite {
     id: WriteId,
     write: Write,
+    options: WriteOptions,
     /// An abandoned log write may store it, so it can no longer be refused.
     is_admitted: bool,
 }
@@ -71,6 +74,7 @@ struct QueuedWrite {
 struct Waiter {
     id: WriteId,
     write: Write,
+    options: WriteOptions,
     /// Versions that must be applied: the write's own, and any pending ones that it repeats.
     versions: DotRange,
     /// Number of log writes that must have succeeded.
@@ -134,6 +138,7 @@ pub(crate) struct LocalWriter {
     inherited_min_verified_version: Option<u64>,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
+    route_removals: RouteRemovals,
     log: LogState,
     stall: StallState,
     identity: Identity,
@@ -165,7 +170,8 @@ impl LocalWriter {
         self.writer_events.pop_front()
     }
 
-    pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, mut write: Write) {
+    pub(crate) fn submit_write(&mut self, cx: &mut Context<'_>, id: WriteId, request: impl Into<WriteRequest>) {
+        let WriteRequest { mut write, options } = request.into();
         let pending_bytes = self.unanswered_bytes.max(self.log.count_pending_bytes());
         let error = if !cx.state.accepts_writes() {
             WriteError::NotReady
@@ -174,7 +180,7 @@ impl LocalWriter {
         } else {
             self.predict_check_results(cx, &mut write);
             self.unanswered_bytes += write.count_bytes();
-            self.queue.push_back(QueuedWrite { id, write, is_admitted: false });
+            self.queue.push_back(QueuedWrite { id, write, options, is_admitted: false });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);
         };
         cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });

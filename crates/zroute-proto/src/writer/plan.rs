@@ -6,6 +6,7 @@ use zroute_table::{MetadataParts, Standing, State};
 
 use super::pending::{PendingRow, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
+use crate::data::actor::Actor;
 use crate::data::change::{Change, Content, InvalidChange, MAX_CHANGE_BYTES};
 use crate::data::change_set::{ChangeSet, check_address_is_specified, is_within_limits};
 use crate::data::compression::BlockWriter;
@@ -79,6 +80,9 @@ pub(super) struct Plan {
     unroutes_row: bool,
     /// See [`TransactionHeader::replaces_route`].
     replaces_route: bool,
+    /// The routes that the changes stop, delete or move to another app. Only a node with a limit counts them.
+    ended_route_count: usize,
+    actor: Option<Actor>,
     /// The range of the versions that the write repeats.
     repeated_versions: Option<(u64, u64)>,
 }
@@ -205,7 +209,7 @@ impl LocalWriter {
                 self.queue.push_front(queued);
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             };
-            match self.admit_plan(cx, &plan, queued.is_admitted) {
+            match self.admit_write(cx, &plan, &queued) {
                 Ok(()) => self.accept_plan(cx, queued, plan),
                 Err(error) => self.refuse_write(cx, &queued, error),
             }
@@ -217,7 +221,7 @@ impl LocalWriter {
         cx.env.events.push_back(Event::WriteDone { id: queued.id, result: Err(error) });
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, .. }: QueuedWrite) -> Waiter {
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, options, .. }: QueuedWrite) -> Waiter {
         let (applied, committed) = (cx.replicas[cx.env.own_index].replica.get_seen(), self.get_committed_dots().into());
         let published_end = [applied, &committed, &self.log.unsynced_versions]
             .map(DotSet::get_version_end)
@@ -227,6 +231,7 @@ impl LocalWriter {
         Waiter {
             id,
             write,
+            options,
             versions: DotRange::default(),
             log_write_count,
             highest_version: published_end.saturating_sub(1),
@@ -311,6 +316,9 @@ impl LocalWriter {
         plan.is_limited |= is_limited;
         if old_row.is_some_and(|(state, _)| state == State::Running as u8) {
             plan.unroutes_row |= !change.is_routable();
+            if cx.env.config.max_route_removal.is_some() {
+                plan.ended_route_count += usize::from(self.ends_route(cx, change));
+            }
             plan.replaces_route = plan.replaces_route || (change.is_routable() && self.has_other_route(cx, change));
         }
         plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
@@ -323,6 +331,15 @@ impl LocalWriter {
             let is_port_kept = |(name, number)| MetadataParts::split(new.metadata).find_port(name) == Some(number);
             let are_ports_kept = MetadataParts::split(old.metadata).iter_ports().all(is_port_kept);
             standing == Standing::Current && ((old.address, old.app) != (new.address, new.app) || !are_ports_kept)
+        })
+    }
+
+    /// Returns whether the latest row of `change.id` is a route, and `change` does not keep it running in its app.
+    fn ends_route(&self, cx: &Context<'_>, change: &Change<'_>) -> bool {
+        self.find_latest_content(cx, change.id).is_some_and(|(standing, old)| {
+            standing == Standing::Current
+                && Change::new(change.id, Some(old)).is_routable()
+                && change.content.is_none_or(|new| new.state != State::Running as u8 || new.app != old.app)
         })
     }
 
@@ -410,6 +427,7 @@ impl LocalWriter {
     fn accept_plan(&mut self, cx: &mut Context<'_>, queued: QueuedWrite, mut plan: Plan) {
         let (start, writer) = (self.next_version, self.identity.writer);
         let marker = plan.separate_marker.take();
+        plan.actor = queued.options.actor;
         let end = start + plan.count_changes() as u64 + u64::from(marker.is_some());
         let mut waiter = self.create_waiter(cx, queued);
         waiter.versions = writer.get_dots(start..end);
@@ -445,6 +463,23 @@ impl LocalWriter {
     /// A large transaction is applied in slices, so the applied size may already include a part of its growth.
     fn get_planned_size(&self, cx: &Context<'_>) -> Growth {
         if self.unapplied.is_empty() { self.get_applied_size(cx) } else { self.planned_size }
+    }
+
+    /// Applies [`crate::Config::max_route_removal`] and the other limits. A drained node has no route to protect.
+    fn admit_write(&mut self, cx: &mut Context<'_>, plan: &Plan, queued: &QueuedWrite) -> Result<(), WriteError> {
+        let is_exempt = plan.ended_route_count == 0
+            || plan.invalid_change.is_some()
+            || queued.is_admitted
+            || queued.options.is_forced
+            || cx.replicas[cx.env.own_index].replica.is_drained();
+        let Some(limit) = cx.env.config.max_route_removal.filter(|_| !is_exempt) else {
+            return self.admit_plan(cx, plan, queued.is_admitted);
+        };
+        let route_count = cx.replicas.get_own_table(cx.env).get_route_count(cx.env.own_index);
+        self.route_removals.check_limit(cx.env.now, limit, plan.ended_route_count, route_count)?;
+        self.admit_plan(cx, plan, false)?;
+        self.route_removals.record_write(cx.env.now, limit, plan.ended_route_count, route_count);
+        Ok(())
     }
 
     fn admit_plan(&mut self, cx: &mut Context<'_>, plan: &Plan, is_admitted: bool) -> Result<(), WriteError> {
@@ -544,6 +579,7 @@ impl LocalWriter {
                 change_count,
                 commit_time_ms,
                 replaces_route,
+                actor: plan.actor,
             };
             self.next_version = header.get_versions().end;
             let pieces = changes.flush_pieces();

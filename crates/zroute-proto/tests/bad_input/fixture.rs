@@ -75,6 +75,7 @@ pub(crate) fn create_header(owner: usize, offset: u64, change_count: usize) -> T
         change_count: change_count as u32,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     }
 }
 

@@ -177,6 +177,7 @@ impl<'a> Generator<'a> {
             change_count: if self.draw_is_invalid() { self.draw() } else { changes.len() as u32 },
             commit_time_ms: if self.draw_is_invalid() { self.draw_number() } else { self.draw::<u32>().into() },
             replaces_route: self.draw(),
+            actor: None,
         };
         (header, encode_changes(&changes))
     }

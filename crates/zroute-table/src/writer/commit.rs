@@ -65,6 +65,9 @@ impl Writer {
         self.rows.pending_insertion_count = 0;
         self.rows.app_runs.finish_commit();
         normalize_toggles(&mut toggles);
+        toggles
+            .iter()
+            .for_each(|toggle| self.rows.count_route(toggle.entry.get_owner(), toggle.kind, toggle.is_removal));
         if !toggles.is_empty() || !self.rows.host_changes.is_empty() {
             let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
             let mut separate_removals = Vec::new();

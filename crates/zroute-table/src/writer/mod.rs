@@ -22,6 +22,7 @@ mod removal;
 mod reopen;
 #[cfg(test)]
 mod reopen_tests;
+mod route_counts;
 mod rows;
 mod saved_state;
 mod template_index;

@@ -76,6 +76,12 @@ fn check_routes(writer: &mut Writer) {
     let apps = Vec::from_iter(writer.iter_apps(None));
     assert!(apps.iter().all(|&(app, row_count)| writer.iter_app_rows(app, None).count() == row_count));
     assert_eq!(apps.iter().map(|app| app.1).sum::<usize>(), writer.get_total_row_count());
+    let is_route = |owner, row: &Row<'_>| row.is_serving() && writer.get_withdrawal(owner, row.id).is_none();
+    for owner in writer.iter_owners().map(|owner| owner.index) {
+        assert_eq!(writer.get_route_count(owner), writer.iter_rows(owner).filter(|row| is_route(owner, row)).count());
+    }
+    let is_unserved = |app| !writer.iter_app_rows(app, None).any(|(_, owner, row)| is_route(owner, &row));
+    assert_eq!(writer.count_unserved_apps(), apps.iter().filter(|app| is_unserved(app.0)).count());
 }
 
 /// Checks that each host resolves to the apps of the stored rows.

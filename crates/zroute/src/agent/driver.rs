@@ -10,7 +10,7 @@ use anyhow::{Context, bail};
 use tokio::sync::{mpsc as async_mpsc, watch};
 use zroute_proto::{
     CheckFailure, CheckUpdate, Contacts, DiskError, Event, LeaveError, Network, Node, NodeId, PropagationReport,
-    SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, Write, WriteError, WriteId,
+    SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, WriteError, WriteId, WriteRequest,
 };
 use zroute_sys::VmGeneration;
 use zroute_table::read_boot_clock;
@@ -22,6 +22,7 @@ use super::log_thread::LogWrite;
 use super::member_log::MemberLog;
 use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
+use super::route_counts::RouteCountLog;
 use super::trace::Trace;
 use super::vm_generation::{draw_system_seed, open_vm_generation};
 use super::watchdog::Heartbeat;
@@ -64,6 +65,7 @@ pub(crate) struct Driver {
     /// The id of the current survey and where its answers go.
     pub(super) survey: Option<(u64, async_mpsc::Sender<(NodeId, SurveyReport)>)>,
     member_log: MemberLog,
+    route_count_log: RouteCountLog,
     vm_generation: Option<VmGeneration>,
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
@@ -95,6 +97,7 @@ impl Driver {
             log_write_time: None,
             survey: None,
             member_log: MemberLog::default(),
+            route_count_log: RouteCountLog::default(),
             vm_generation: open_vm_generation(),
             pending_writes: HashMap::new(),
             next_write_id: 0,
@@ -203,6 +206,7 @@ impl Driver {
         self.publish_commit();
         if self.agent.is_published() {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
+            self.route_count_log.log_sudden_fall(now, self.node.table());
         }
         if now >= self.next_restore_time {
             self.restore_table_path(now);
@@ -311,10 +315,10 @@ impl Driver {
         tracing::info!(row_count, is_fresh, startup_ms = self.get_time().as_millis() as u64, "ready");
     }
 
-    pub(crate) fn submit_write(&mut self, write: Write, report_result: WriteCallback) {
+    pub(crate) fn submit_write(&mut self, request: impl Into<WriteRequest>, report_result: WriteCallback) {
         self.next_write_id += 1;
         self.pending_writes.insert(WriteId(self.next_write_id), report_result);
-        self.node.submit_write(self.get_time(), WriteId(self.next_write_id), write);
+        self.node.submit_write(self.get_time(), WriteId(self.next_write_id), request);
     }
 
     pub(super) fn has_pending_writes(&self) -> bool {

@@ -19,6 +19,7 @@ mod page_cache;
 mod peer_errors;
 mod publishing;
 mod quarantine;
+mod route_counts;
 mod row_reads;
 mod seeds;
 mod startup;

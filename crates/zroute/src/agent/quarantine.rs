@@ -9,7 +9,8 @@ use zroute_client::QuarantineEntry;
 use zroute_proto::RejectionReason;
 
 /// The error codes of the API that are the fault of a write, rather than of the agent's state.
-pub(crate) const WRITE_REJECTION_REASONS: [&str; 4] = ["invalid", "too_large", "over_quota", "rate_limited"];
+pub(crate) const WRITE_REJECTION_REASONS: [&str; 5] =
+    ["invalid", "too_large", "over_quota", "rate_limited", "route_removal"];
 const MAX_ENTRIES: usize = 256;
 const MAX_DETAIL_BYTES: usize = 512;
 pub(crate) const MAX_SAMPLE_BYTES: usize = 256;

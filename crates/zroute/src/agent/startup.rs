@@ -288,6 +288,7 @@ fn create_config(settings: &Settings, transport: &Transport, directory: &DataDir
     config.retention = settings.retention;
     config.max_changes_per_second = settings.max_changes_per_second.unwrap_or(config.max_changes_per_second);
     config.max_burst_changes = settings.max_burst_changes.unwrap_or(config.max_burst_changes);
+    config.max_route_removal = settings.max_route_removal;
     config.tuning = settings.tuning.unwrap_or_default();
     config.max_table_rows = settings.max_table_rows.map_or(config.max_table_rows, |count| count as usize);
     config.trace_transactions = settings.trace_file.is_some();

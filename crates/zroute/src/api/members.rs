@@ -122,7 +122,7 @@ pub(super) async fn unmute_member(
 async fn set_muted(api: &ApiState, client: &ClientConnection, node: String, is_muted: bool) -> ApiResult<StatusCode> {
     // This node is never muted, and an entry for its name would end the import of an earlier release's mutes.
     if node != api.agent.get_node_name() {
-        let _ = submit_write(api, client, Write::Mute { node: node.clone(), is_muted }, None).await?;
+        let _ = submit_write(api, &client.clone().into(), Write::Mute { node: node.clone(), is_muted }, None).await?;
         tracing::info!(node, is_muted, "changed whether a member is muted");
     }
     Ok(StatusCode::NO_CONTENT)

@@ -27,6 +27,7 @@ mod status;
 mod stop_metadata;
 mod stream;
 mod watch;
+mod write_client;
 mod writes;
 
 use std::sync::Arc;

@@ -39,6 +39,7 @@ pub(super) async fn list_quarantine(State(agent): State<Arc<Agent>>) -> Json<Qua
 pub(super) async fn get_metrics(State(agent): State<Arc<Agent>>) -> ApiResult<impl IntoResponse> {
     let status = agent.get_status().await;
     let mut samples = agent.protocol.run_query(|driver| driver.collect_samples()).await?;
+    samples.extend(agent.collect_route_samples().await?);
     samples.extend(agent.frontends.collect_samples());
     samples.extend([
         Sample::new("build_info", "The agent's release.", 1).with_label("version", &status.agent_version),

@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::sleep;
 use zroute_client::{IdList, InstanceList, Row, Transaction, WriteResult};
-use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError};
+use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError, WriteRequest};
 
 use super::ApiState;
 use super::body::BudgetedBody;
@@ -21,6 +21,7 @@ use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
 use super::stop_metadata::{has_stop_metadata, restore_stored_metadata};
+use super::write_client::{WriteClient, WriteHeaders, WriteParameters};
 use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped, WRITE_REJECTION_REASONS};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
@@ -34,22 +35,22 @@ const LOCAL_SOURCE: &str = "local";
 type WriteResponse = ApiResult<Json<WriteResult>>;
 
 /// Commits all of the changes or none.
-#[utoipa::path(post, path = "/v1/transactions", tag = "writes", request_body = Transaction,
+#[utoipa::path(post, path = "/v1/transactions", tag = "writes", params(WriteParameters, WriteHeaders), request_body = Transaction,
     responses((status = 200, description = "The changes are durable", body = WriteResult)))]
 pub(super) async fn commit_transaction(
     State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
+    client: WriteClient,
     body: Body,
 ) -> WriteResponse {
     write_body(api, &client, body, Write::Changes, |bytes, node| parse_body(bytes, Form::Transaction, node)).await
 }
 
 /// Creates or replaces one row. The body may omit `id`.
-#[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)), request_body = Row,
+#[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders), request_body = Row,
     responses((status = 200, description = "The row is durable", body = WriteResult)))]
 pub(super) async fn put_instance(
     State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
+    client: WriteClient,
     Segment(id): Segment,
     body: Body,
 ) -> WriteResponse {
@@ -60,33 +61,29 @@ pub(super) async fn put_instance(
 }
 
 /// Makes this node's rows equal to the list, in one transaction.
-#[utoipa::path(put, path = "/v1/instances", tag = "writes", request_body = InstanceList,
+#[utoipa::path(put, path = "/v1/instances", tag = "writes", params(WriteParameters, WriteHeaders), request_body = InstanceList,
     responses((status = 200, description = "The rows are durable", body = WriteResult)))]
 pub(super) async fn replace_instances(
     State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
+    client: WriteClient,
     body: Body,
 ) -> WriteResponse {
     write_body(api, &client, body, Write::Replace, |bytes, node| parse_body(bytes, Form::InstanceList, node)).await
 }
 
 /// Sets the state of existing rows to `stopped` and keeps their other fields, in one transaction.
-#[utoipa::path(post, path = "/v1/stop", tag = "writes", request_body = IdList,
+#[utoipa::path(post, path = "/v1/stop", tag = "writes", params(WriteParameters, WriteHeaders), request_body = IdList,
     responses((status = 200, description = "The stops are durable", body = WriteResult)))]
-pub(super) async fn stop_instances(
-    State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
-    body: Body,
-) -> WriteResponse {
+pub(super) async fn stop_instances(State(api): State<Arc<ApiState>>, client: WriteClient, body: Body) -> WriteResponse {
     write_body(api, &client, body, Write::Stop, |bytes, node| parse_body(bytes, Form::IdList, node)).await
 }
 
 /// Deletes one row if it exists.
-#[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path)),
+#[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders),
     responses((status = 200, description = "The delete is durable", body = WriteResult)))]
 pub(super) async fn delete_instance(
     State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
+    client: WriteClient,
     Segment(id): Segment,
 ) -> WriteResponse {
     let mut builder = ChangeSetBuilder::default();
@@ -98,8 +95,11 @@ pub(super) async fn delete_instance(
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
 #[utoipa::path(put, path = "/v1/drain", tag = "writes",
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
-pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extension<ClientConnection>) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(true), None).await
+pub(super) async fn drain_node(
+    State(api): State<Arc<ApiState>>,
+    Extension(connection): Extension<ClientConnection>,
+) -> WriteResponse {
+    submit_write(&api, &connection.into(), Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
@@ -107,14 +107,14 @@ pub(super) async fn drain_node(State(api): State<Arc<ApiState>>, client: Extensi
     responses((status = 200, description = "The end of the drain is durable", body = WriteResult)))]
 pub(super) async fn undrain_node(
     State(api): State<Arc<ApiState>>,
-    client: Extension<ClientConnection>,
+    Extension(connection): Extension<ClientConnection>,
 ) -> WriteResponse {
-    submit_write(&api, &client, Write::Drain(false), None).await
+    submit_write(&api, &connection.into(), Write::Drain(false), None).await
 }
 
 async fn write_body(
     api: Arc<ApiState>,
-    client: &ClientConnection,
+    client: &WriteClient,
     body: Body,
     create_write: fn(ChangeSet) -> Write,
     parse: impl FnOnce(Vec<u8>, &str) -> ApiResult<ChangeSet> + Send + 'static,
@@ -151,7 +151,7 @@ async fn write_body(
             (response, _) => response,
         }
     };
-    run_with_guard(reply, token, client.wait_for_end_of_input()).await
+    run_with_guard(reply, token, client.connection.wait_for_end_of_input()).await
 }
 
 /// Runs `task`, and drops `guard` as soon as `task` or `release` completes.
@@ -172,7 +172,7 @@ pub(super) fn acquire_write_permit(api: &ApiState) -> ApiResult<OwnedSemaphorePe
 
 pub(super) async fn submit_write(
     api: &ApiState,
-    client: &ClientConnection,
+    WriteClient { connection: client, options }: &WriteClient,
     write: Write,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> WriteResponse {
@@ -185,7 +185,8 @@ pub(super) async fn submit_write(
         let _ = sender.send(result);
     };
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
-    agent.protocol.send_command(|driver| driver.submit_write(write, Box::new(report_result))).await?;
+    let request = WriteRequest { write, options: *options };
+    agent.protocol.send_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
     drop(submission_guard);
     let result = tokio::select! {
         result = run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT)) => result.map_err(|_| ProtocolStopped)?,
@@ -224,6 +225,11 @@ pub(super) fn convert_write_error(error: WriteError) -> ApiError {
             retry_after: Some(retry_after),
             ..ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", error)
         },
+        WriteError::RouteRemoval { .. } => ApiError::new(
+            StatusCode::CONFLICT,
+            "route_removal",
+            format!("{error}; if it is intended, repeat it with ?force=true or --force"),
+        ),
         WriteError::OverQuota(_) => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "over_quota", error),
         WriteError::Disk(cause) if cause.is_full => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", error),
         WriteError::Disk(_) => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", error),

@@ -28,6 +28,12 @@ struct WaitLimits {
 pub struct WriteArguments<A: Args> {
     #[command(flatten)]
     arguments: A,
+    /// Name the writer in the history
+    #[arg(long, value_name = "NAME")]
+    actor: Option<zroute_proto::Actor>,
+    /// Write even if that exceeds the agent's max-route-removal
+    #[arg(long)]
+    force: bool,
     /// Then wait until every server's lookups show the write (exit 1 if they do not)
     #[arg(long)]
     wait: bool,
@@ -88,9 +94,10 @@ fn print_propagation(output: &mut Output, propagation: &Propagation) -> io::Resu
 /// Runs the command `write`, waits for the fleet if `arguments` ask for that, and prints the result.
 pub(super) async fn run_write<A: Args>(
     session: &mut Session,
-    WriteArguments { arguments, wait, limits }: WriteArguments<A>,
+    WriteArguments { arguments, actor, force, wait, limits }: WriteArguments<A>,
     write: impl AsyncFnOnce(&Session, A) -> Result<Commit, Error>,
 ) -> Result<Outcome, Error> {
+    session.client = session.client.clone().with_actor(actor.as_ref().map(|actor| actor.as_str())).with_force(force);
     let (Commit { version, summary }, warning) = match write(session, arguments).await {
         Err(error @ Error::Client(zroute_client::Error::MetadataDropped { version, .. })) if wait => {
             (Commit { version, summary: "Stored the write".into() }, Some(error))

@@ -9,7 +9,7 @@ use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
 use zroute_client::{ApiAddress, DEFAULT_API_ADDRESS};
-use zroute_proto::{Tuning, parse_label, parse_region};
+use zroute_proto::{RouteRemovalLimit, Tuning, parse_label, parse_region};
 use zroute_transport::{DEFAULT_CLUSTER, LiveTransport};
 
 use super::TokenScope;
@@ -99,6 +99,10 @@ pub(crate) struct Settings {
     /// Row changes that this server accepts at once above that rate
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_burst_changes: Option<u32>,
+
+    /// Refuse writes that end more of this server's routes, such as 30%/60s; it also delays real stops [default: off]
+    #[arg(long, value_name = "PERCENT%/DURATION", value_parser = parse_route_removal_limit)]
+    pub(crate) max_route_removal: Option<RouteRemovalLimit>,
 
     /// Rows in the whole fleet above which this server refuses new rows
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
@@ -206,6 +210,14 @@ fn parse_api_address(text: &str) -> Result<ApiListenAddress, String> {
             Ok(ApiListenAddress::Tcp(parse_socket_address(&authority)?))
         }
     }
+}
+
+fn parse_route_removal_limit(text: &str) -> Result<RouteRemovalLimit, &'static str> {
+    let limit = text.split_once("%/").and_then(|(percent, window)| {
+        let percent = percent.parse().ok().filter(|percent| (1..=100).contains(percent))?;
+        Some(RouteRemovalLimit { percent, window: parse_duration(window).ok()? })
+    });
+    limit.ok_or("expected 1% to 100% and a duration of at least 1s, such as 30%/60s")
 }
 
 fn parse_duration(text: &str) -> Result<Duration, &'static str> {

@@ -116,7 +116,7 @@ async fn every_operation_refuses_an_undeclared_query_parameter() {
         }
     }
     assert!(operation_count > 20);
-    let expected = "unknown query parameter \"app=mail\": PUT /v1/instances accepts none";
+    let expected = "unknown query parameter \"app=mail\": PUT /v1/instances accepts force";
     assert_invalid(&agent, "PUT", "/v1/instances?app=mail", r#"{"instances": []}"#, expected).await;
     assert_eq!(agent.get_route_ids("web").await, ["a"]);
 }

@@ -15,6 +15,7 @@ mod invalid_writes;
 mod lifecycle;
 mod policy;
 mod region_slots;
+mod route_removal;
 mod rows;
 mod selection;
 mod slow_readers;

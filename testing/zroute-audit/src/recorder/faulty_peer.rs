@@ -40,6 +40,7 @@ fn encode_invalid_transaction(peer: &zroute_proto::Node, change_count: u32) -> R
         change_count,
         commit_time_ms: 0,
         replaces_route: false,
+        actor: None,
     }
     .encode(&changes))
 }

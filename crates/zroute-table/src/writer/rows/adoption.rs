@@ -12,6 +12,9 @@ impl RowStore {
     pub(in crate::writer) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
         let id_hash = hash_id(id, self.seed);
+        if is_in_trie {
+            self.count_route(header.get_owner(), get_trie_kind(heap, offset), false);
+        }
         match (is_indexed(heap, offset), is_in_trie) {
             (true, true) if get_trie_kind(heap, offset) == TrieKind::Routes => {}
             (true, true) | (false, false) => {
@@ -30,6 +33,7 @@ impl RowStore {
 
     /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
     pub(in crate::writer) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
+        self.count_route(get_record(heap, offset).0.get_owner(), get_trie_kind(heap, offset), false);
         self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
         self.replaced_records.push((offset, get_record(heap, offset).0));
     }

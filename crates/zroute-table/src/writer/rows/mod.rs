@@ -33,6 +33,8 @@ use crate::{
 pub(super) struct Owner {
     pub(super) region: RegionIndex,
     pub(super) record_word_count: usize,
+    /// The number of the owner's rows in the tries of routes.
+    pub(super) route_count: u32,
     /// The offsets of the owner's records, by the hash of their ID.
     records: IdIndex,
 }
@@ -111,11 +113,16 @@ impl RowStore {
     pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);
-        self.owners[index] = Some(Owner { region, record_word_count: 0, records: IdIndex::default() });
+        self.owners[index] = Some(Owner { region, record_word_count: 0, route_count: 0, records: IdIndex::default() });
     }
 
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
         self.owners[usize::from(owner.0)].as_ref().expect(VALID_OWNER)
+    }
+
+    /// Returns an index above that of every owner.
+    pub(super) fn get_owner_end(&self) -> u16 {
+        self.owners.len() as u16
     }
 
     pub(super) fn has_owner(&self, owner: OwnerIndex) -> bool {
@@ -296,6 +303,14 @@ impl RowStore {
     pub(super) fn reserve_rows(&mut self, heap: &Heap, owner: OwnerIndex, row_count: usize) {
         let records = &mut self.owners[usize::from(owner.0)].as_mut().expect(VALID_OWNER).records;
         self.index_byte_count += grow_index(records, heap, self.seed, row_count);
+    }
+
+    /// Counts a record that enters or leaves a trie.
+    #[inline]
+    pub(super) fn count_route(&mut self, owner: u16, kind: TrieKind, is_removal: bool) {
+        let (count, step) =
+            (&mut self.get_owner_mut(OwnerIndex(owner)).route_count, i32::from(kind == TrieKind::Routes));
+        *count = count.wrapping_add_signed(if is_removal { -step } else { step });
     }
 
     #[inline]

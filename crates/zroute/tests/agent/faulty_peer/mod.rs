@@ -38,7 +38,15 @@ fn encode_invalid_changes(prefix: &str, change_count: usize) -> Vec<u8> {
 /// Returns a header of a writer that the peer does not have.
 fn create_fixed_header(offset: u64, change_count: u32) -> TransactionHeader {
     let (owner, first_version) = (NodeId::from_name(NAME), FIRST_VERSION + offset);
-    TransactionHeader { owner, writer: WRITER, first_version, change_count, commit_time_ms: 0, replaces_route: false }
+    TransactionHeader {
+        owner,
+        writer: WRITER,
+        first_version,
+        change_count,
+        commit_time_ms: 0,
+        replaces_route: false,
+        actor: None,
+    }
 }
 
 /// Returns a message that declares a longer item than `content`, under a good checksum.

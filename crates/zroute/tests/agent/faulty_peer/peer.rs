@@ -112,6 +112,7 @@ impl PeerState {
             change_count,
             commit_time_ms: 0,
             replaces_route: false,
+            actor: None,
         }
     }
 }

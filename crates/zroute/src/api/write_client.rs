@@ -1,0 +1,58 @@
+//! The client of a write: its connection, its actor and `force`.
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zroute_client::ACTOR_HEADER;
+use zroute_proto::{Actor, WriteOptions};
+
+use super::client_connection::ClientConnection;
+use super::error::{ApiError, ApiResult, quote_value};
+use super::parameters::Query;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct WriteParameters {
+    /// Whether to exempt the write from `max-route-removal`.
+    force: Option<bool>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only declares the header in the OpenAPI document")]
+pub(super) struct WriteHeaders {
+    /// Names the writer in the history: up to 63 printable ASCII characters.
+    #[param(rename = "Zroute-Actor")]
+    actor: Option<String>,
+}
+
+pub(super) struct WriteClient {
+    pub(super) connection: ClientConnection,
+    pub(super) options: WriteOptions,
+}
+
+impl From<ClientConnection> for WriteClient {
+    fn from(connection: ClientConnection) -> Self {
+        Self { connection, options: WriteOptions::default() }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for WriteClient {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let Query(WriteParameters { force }) = Query::from_request_parts(parts, state).await?;
+        let value = parts.headers.get(ACTOR_HEADER).filter(|value| !value.is_empty());
+        let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
+        let connection =
+            parts.extensions.get::<ClientConnection>().expect("the server adds it to each request").clone();
+        Ok(Self { connection, options: WriteOptions { actor, is_forced: force.unwrap_or(false) } })
+    }
+}
+
+pub(super) fn parse_actor(parameter: &str, text: &[u8]) -> ApiResult<Actor> {
+    Actor::from_bytes(text).map_err(|error| {
+        ApiError::invalid(format!("{parameter} {} is invalid: {error}", quote_value(&String::from_utf8_lossy(text))))
+    })
+}

@@ -1,0 +1,5 @@
+# Test changes for the history, reverts and cursors
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `invalid_writes::every_operation_refuses_an_undeclared_query_parameter` | The expected message ends with `accepts force` instead of `accepts none` | Writes of rows have that parameter |
