@@ -118,6 +118,30 @@ def test_top_lists_name_the_busiest_owner_and_app(page: Page, agent: Agent, star
         expect(page.locator("#servers tbody td:first-child")).to_have_text(["syd-1"])
 
 
+def test_history_names_who_deleted_an_app(page: Page, agent: Agent, start_agent: StartAgent) -> None:
+    peer = start_peer(start_agent, agent, "syd-1")
+    page.goto(agent.get_url())
+    expect(page.locator("#history-note")).to_have_text("of all apps, none recorded")
+    put_instances(agent, {"db-1": "db"})
+    peer.run_cli("put", "web-1", "--app", "web", "--address", "10.0.0.1:80", "--wait")
+    peer.run_cli("stop", "web-1", "--actor", "deploy/v1", "--wait")
+    peer.run_cli("delete", "web-1", "--actor", MARKUP)
+    rows = page.locator("#history tbody tr")
+    expect(rows.locator("td:first-child")).to_have_text(["web-1", "web-1", "web-1", "db-1"])
+    rows.get_by_role("button", name="db").click()
+    expect(rows).to_have_count(1)
+
+    search = page.get_by_label("Search apps")
+    for text, subject in [("web-1", "instance web-1"), ("web", "app web")]:
+        search.fill(text)
+        search.press("Enter")
+        expect(page.locator("#history-note")).to_have_text(f"of {subject}, newest first")
+        expect(rows.locator("td:nth-child(4)")).to_have_text([MARKUP, "deploy/v1", "–"])
+        expect(rows.locator("td:last-child")).to_have_text(
+            ["deleted, was stopped at 10.0.0.1:80", "state running → stopped", "created, running at 10.0.0.1:80"]
+        )
+
+
 def test_search_opens_an_exact_match_and_survives_a_reload(page: Page, agent: Agent) -> None:
     put_instances(agent, {f"i{index}": f"a{index}-web" for index in range(20)} | {"148e21d3": "web"})
     page.goto(agent.get_url())

@@ -9,9 +9,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ApiAddress, Apps, Change, Error, ErrorBody, Explanation, HostApp, Instance, InstanceFilter, JsonLines, Member,
-    Members, Propagation, Quarantine, Region, Regions, RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent,
-    WriteResult,
+    ApiAddress, Apps, Change, Error, ErrorBody, Explanation, HistoryFilter, HistoryLine, HostApp, Instance,
+    InstanceFilter, JsonLines, Member, Members, Propagation, Quarantine, Region, Regions, Revert, RevertResult,
+    RouteSelection, Routes, Row, Status, Survey, Top, WatchEvent, WriteResult,
 };
 
 /// The header that names a writer in the history.
@@ -184,6 +184,16 @@ impl Client {
     pub async fn watch_changes(&self, app: Option<&str>, snapshot: bool) -> Result<JsonLines<WatchEvent>, Error> {
         let request = self.build_request(Method::GET, &["v1", "watch"]);
         self.open_stream(request.query(&[("app", app)]).query(&[("snapshot", snapshot)])).await
+    }
+
+    /// Streams the recorded changes that match `filter`, oldest first.
+    pub async fn list_history(&self, filter: &HistoryFilter) -> Result<JsonLines<HistoryLine>, Error> {
+        self.open_stream(self.build_request(Method::GET, &["v1", "history"]).query(filter)).await
+    }
+
+    /// Writes the node's rows as they were at an earlier version. It fails with status 409 if the history is too short.
+    pub async fn revert_rows(&self, revert: &Revert) -> Result<RevertResult, Error> {
+        self.fetch(self.add_write_options(self.build_request(Method::POST, &["v1", "revert"]).json(revert))).await
     }
 
     /// Returns the agent's state. This succeeds before the agent is ready.

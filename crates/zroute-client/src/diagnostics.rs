@@ -98,6 +98,9 @@ pub struct Explanation {
     /// Whether the table is stale or incomplete, so that further instances may exist.
     #[serde(default)]
     pub stale: bool,
+    /// If no instance matches, the last 10 changes of the id or app.
+    #[serde(default)]
+    pub history: Vec<crate::HistoryChange>,
 }
 
 /// Rejected updates with the same reason, source and detail.

@@ -20,6 +20,7 @@ mod client;
 mod diagnostics;
 mod error;
 mod fleet;
+mod history;
 mod json_lines;
 mod propagation;
 mod rows;
@@ -33,6 +34,7 @@ pub use diagnostics::{
 };
 pub use error::{Error, ErrorBody, ErrorDetail};
 pub use fleet::{Member, MemberStatus, Members, Region, RegionLink, Regions, Status, Survey, SurveyNode};
+pub use history::{HistoryChange, HistoryFilter, HistoryLine, Revert, RevertResult, RevertedRow};
 pub use json_lines::{JsonLines, MISSING_OWNERS_HEADER};
 pub use propagation::{DEFAULT_WAIT_TIMEOUT, MAX_WAIT_TIMEOUT, Propagation};
 pub use rows::{

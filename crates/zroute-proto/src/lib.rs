@@ -45,6 +45,7 @@ pub use config::{Config, Contacts, FloodingTopology, PageLimits, RouteRemovalLim
 pub use counters::Counter;
 pub use data::actor::{Actor, InvalidActor, MAX_ACTOR_BYTES};
 pub use data::change::{Change, Content, InvalidChange};
+pub use data::change_history::{ChangeRecorder, HistoryChange, HistoryEntries, HistoryEntry};
 pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};

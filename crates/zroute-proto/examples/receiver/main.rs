@@ -1,7 +1,8 @@
 //! Measures the CPU time of a receiver for each row, from the flooded bytes to the table's commit.
 //!
 //! Several receivers take turns on one thread, so each turn starts with cold caches, as on a host with many agents.
-//! The argument is their number, 8 by default. `journal/measurements/roofline.md` has the results.
+//! The first argument is their number, 8 by default. The second is the history's size in MiB, 2 by default as in the
+//! agent, or 0 for no history. `journal/measurements/roofline.md` has the results.
 
 mod workload;
 
@@ -11,7 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use bytes::Bytes;
 use zroute_proto::wire::{Datagram, LinkRecord, MapEntry, Notice};
-use zroute_proto::{Channel, Config, ConnectionId, Event, Network, Node, NodeId, Startup, Time, WriterRecord};
+use zroute_proto::{
+    ChangeRecorder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, Startup, Time, WriterRecord,
+};
 use zroute_table::Writer;
 
 use self::workload::{
@@ -25,6 +28,9 @@ const NOW: Time = Duration::from_secs(1);
 const BULK_TURN_TRANSACTIONS: usize = 64;
 /// The same under the steady load, where each has one change: 2,000 a second for 18 ms.
 const STEADY_TURN_TRANSACTIONS: usize = 36;
+
+/// The turns of the steady load in the second for which the history has its budget.
+const STEADY_TURNS_PER_SECOND: usize = 55;
 
 struct DiscardingNetwork;
 
@@ -143,6 +149,10 @@ fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<Duration> {
     for turn in 0.. {
         let mut is_busy = turn < inputs.len();
         for node in nodes.iter_mut() {
+            let is_steady = matches!(inputs.get(turn), Some(Input::Datagrams(_)));
+            if turn == 0 || (is_steady && turn % STEADY_TURNS_PER_SECOND == 0) {
+                node.get_recorder_mut().into_iter().for_each(ChangeRecorder::renew_budget);
+            }
             is_busy |= run_turn(node, inputs.get(turn))?;
         }
         if !is_busy {
@@ -159,6 +169,9 @@ fn main() -> anyhow::Result<()> {
     let tables = (0..receiver_count).map(|index| Writer::create(directory.path().join(index.to_string())));
     let mut nodes = tables.map(|table| create_node(table?)).collect::<anyhow::Result<Vec<_>>>()?;
     run_turns(&mut nodes, &split_into_turns(&(0..OWNER_COUNT).flat_map(announce_owner).collect::<Vec<_>>()))?;
+
+    let history_mib: usize = std::env::args().nth(2).map_or(Ok(2), |text| text.parse())?;
+    nodes.iter_mut().filter(|_| history_mib > 0).for_each(|node| node.enable_history(0, history_mib << 20));
 
     let (mut workload, mut next_sequence) = (Workload::new(), 0);
     for case in ["load", "warm-up", "steady", "bulk-owner", "bulk-spread", "bulk-spread-again"] {

@@ -164,6 +164,13 @@ impl ChangeSetBuilder {
         result
     }
 
+    /// Adds an upsert of a row that was stored, without its owner's verdict.
+    pub fn push_stored_row(&mut self, row: zroute_table::Row<'_>) -> Result<(), InvalidChange> {
+        let Health { ttl_seconds, check, .. } = Health::decode(row.health);
+        let health = &Health { ttl_seconds, check, ..Health::default() }.encode();
+        self.push(&zroute_table::Row { health, ..row }.into())
+    }
+
     /// Adds a delete.
     pub fn push_delete(&mut self, id: &str) -> Result<(), InvalidChange> {
         self.push(&Change::new(&self.parse_field("id", id)?, None))

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{CapacityError, OwnerIndex, Row, Standing, State, Withdrawal, Writer};
 
 use super::change::Change;
+use super::change_history::ChangeRecorder;
 use super::pinned_rows::PinRegistry;
 use crate::encoding::HashSet;
 use crate::identity::dots::{Dot, WriterId};
@@ -150,6 +151,8 @@ pub(crate) struct Store {
     pub overflow: Option<Box<Overflow>>,
     /// Changes since they were last taken, or `None` while nobody watches.
     pub captured: Option<CapturedChanges>,
+    /// `None` unless the driver keeps a history.
+    pub recorder: Option<Box<ChangeRecorder>>,
     pub pins: PinRegistry,
     /// The number of calls of [`Self::set_standing`].
     pub standing_revision: u64,
@@ -162,6 +165,7 @@ impl Store {
             table,
             overflow: None,
             captured: None,
+            recorder: None,
             pins: PinRegistry::default(),
             standing_revision: 0,
         }
@@ -248,6 +252,10 @@ impl Store {
     /// Upserts `row`, or deletes `id` if it is `None`.
     #[inline]
     pub(crate) fn write_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
+        if let Some(mut recorder) = self.recorder.take() {
+            recorder.record_change(self.get_table(owner), owner, id, row);
+            self.recorder = Some(recorder);
+        }
         let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) else {
             return self.write_table_row(owner, id, row);
         };

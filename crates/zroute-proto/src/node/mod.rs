@@ -3,6 +3,7 @@
 //! A component calls only those in its context. What it has to tell any other is an event, which the node dispatches
 //! before the next input or task.
 
+mod change_history;
 mod commands;
 mod departure;
 mod events;

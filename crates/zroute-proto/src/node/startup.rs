@@ -111,6 +111,9 @@ impl Node {
         let gap = now.saturating_sub(self.env.now);
         self.env.now += gap;
         self.env.pass_budget.observe_gap(gap);
+        if let Some(recorder) = self.replicas.get_recorder_mut() {
+            recorder.set_time_ms(self.env.get_unix_time_ms());
+        }
         if self.detector.observe_gap(self.env.now, gap) && self.topology.count_members() > 1 {
             self.handle_long_pause(Lifecycle::handle_long_pause);
         }

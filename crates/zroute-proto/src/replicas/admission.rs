@@ -131,6 +131,7 @@ mod tests {
     use super::*;
     use crate::data::change::Content;
     use crate::data::change_set::ChangeSet;
+    use crate::data::transaction::TransactionHeader;
     use crate::fixture::{Fixture, WRITER, create_changes, create_writer_record};
 
     #[test]
@@ -146,7 +147,16 @@ mod tests {
                 let content = content.map(|content| Content { metadata: metadata.as_bytes(), ..content });
                 changes.push(&Change::new(&index.to_string(), content));
             }
-            replicas.apply_changes(env, env.own_index, WRITER.get_dots(versions), 0, &changes.encoded).unwrap();
+            let header = TransactionHeader {
+                owner: env.id,
+                writer: WRITER,
+                first_version: versions.start,
+                change_count: changes.change_count as u32,
+                commit_time_ms: 0,
+                replaces_route: false,
+                actor: None,
+            };
+            replicas.apply_changes(env, env.own_index, WRITER.get_dots(versions), &header, &changes.encoded).unwrap();
             replicas.store.table.commit();
             let budget = StorageBudget { member_count: 3000, ..replicas.get_storage_budget(env, env.own_index) };
             budget.find_excess(Role::Owner, Usage { row_count: 100, byte_count: 10_000 }).map(|excess| excess.budget)

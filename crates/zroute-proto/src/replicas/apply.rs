@@ -147,7 +147,7 @@ impl ReplicaStore {
         };
         let (dots, mut changes) = (header.get_dots(), ChangeStream::Decompressed(changes));
         if self.admit_transaction(env, index, &header, &changes)
-            && self.apply_changes(env, index, dots, header.commit_time_ms, changes.peek_slice()).is_none()
+            && self.apply_changes(env, index, dots, &header, changes.peek_slice()).is_none()
         {
             self.defer_valid_transaction(env, index, dots, "table space", &changes);
         }
@@ -189,8 +189,7 @@ impl ReplicaStore {
             if is_large {
                 self.members[staged.index].is_sliced = dots.end < end;
             }
-            match self.apply_changes(env, staged.index, dots, staged.header.commit_time_ms, staged.changes.peek_slice())
-            {
+            match self.apply_changes(env, staged.index, dots, &staged.header, staged.changes.peek_slice()) {
                 Some(length) => {
                     staged.next_version = dots.end;
                     staged.changes.skip_slice(length);
@@ -329,7 +328,7 @@ impl ReplicaStore {
         self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
     }
 
-    /// Applies the first changes of `encoded` under `dots`, without a commit. `commit_time_ms` is their header's.
+    /// Applies the first changes of `encoded` under `dots`, which are among those of `header`, without a commit.
     ///
     /// Returns their encoded length, or `None` if the table has no capacity, in which case nothing has changed.
     pub(super) fn apply_changes(
@@ -337,7 +336,7 @@ impl ReplicaStore {
         env: &mut Environment,
         index: OwnerIndex,
         dots: DotRange,
-        commit_time_ms: u64,
+        header: &TransactionHeader,
         encoded: &[u8],
     ) -> Option<usize> {
         let (change_count, dot_set) = ((dots.end - dots.start) as usize, DotSet::from(dots));
@@ -345,6 +344,9 @@ impl ReplicaStore {
         let member = &mut self.members[index];
         let (was_awaiting_catch_up, replica) = (member.is_awaiting_catch_up(), &mut member.replica);
         replica.history.expect_dots(&dot_set);
+        if let Some(recorder) = &mut self.store.recorder {
+            recorder.begin_transaction(index, header.owner, header.actor.as_ref(), change_count);
+        }
         let (mut changes, mut batch) = (ChangeIter(encoded), SmallVec::<[Change<'_>; BATCH_CHANGES]>::new());
         let (mut deletes, mut has_control_change) =
             (WriterDeletes { writer: dots.writer, ..WriterDeletes::default() }, false);
@@ -355,12 +357,16 @@ impl ReplicaStore {
                 self.store.prefetch_changes(batch.iter().map(|&change| (index, change)));
             }
             for (version, change) in (first_version..).zip(&batch) {
+                self.store.recorder.iter_mut().for_each(|recorder| recorder.set_version(version));
                 replica.apply_change(&mut self.store, dots.writer.get_dot(version), *change);
                 if change.content.is_none() {
                     has_control_change |= ControlChange::parse(change.id).is_some();
                     deletes.tombstones.insert(version, KeyHash::from_id(change.id));
                 }
             }
+        }
+        if let Some(recorder) = &mut self.store.recorder {
+            recorder.end_transaction(index, header.owner, || replica.get_seen().get_version_end() > dots.end);
         }
         let entry_count = replica.history.count_entries();
         replica.history.record_dots(&dot_set);
@@ -374,7 +380,7 @@ impl ReplicaStore {
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
-        self.store.set_captured_transaction_age(commit_time_ms, env.get_unix_time_ms());
+        self.store.set_captured_transaction_age(header.commit_time_ms, env.get_unix_time_ms());
         self.queue_row_events(env, index, &dot_set);
         if !self.members[index].replica.history.is_of_live_boot(dots.writer.get_dot(dots.start)) {
             self.detect_reboot(env, index, &dot_set);
@@ -430,6 +436,9 @@ impl ReplicaStore {
     /// Reports any change to one owner's replica, which has added `dots`, to the driver and to the saved state.
     pub(super) fn report_applied(&mut self, env: &mut Environment, index: OwnerIndex, dots: &DotSet) {
         self.saved_state.mark_changed(index);
+        if let Some(recorder) = &mut self.store.recorder {
+            recorder.end_catch_up(&self.store.table, index, !dots.is_empty());
+        }
         self.queue_row_events(env, index, dots);
     }
 

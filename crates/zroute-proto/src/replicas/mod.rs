@@ -203,6 +203,10 @@ impl ReplicaStore {
         self.store.captured = is_enabled.then(Default::default);
     }
 
+    pub(crate) fn get_recorder_mut(&mut self) -> &mut Option<Box<crate::ChangeRecorder>> {
+        &mut self.store.recorder
+    }
+
     pub(crate) fn pin_rows(&mut self, owner: OwnerIndex, rows: &std::sync::Arc<PinnedRows>) {
         self.store.pins.add_view(owner, rows);
     }

@@ -34,6 +34,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 const RENEWAL_SLACK: Duration = Duration::from_millis(50);
 /// The time after a failure to restore a deleted table file until the next attempt, which copies the table.
 const RESTORE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval in which other owners' changes may fill the history once.
+const HISTORY_BUDGET_INTERVAL: Duration = Duration::from_secs(1);
 /// No further query starts in an iteration after this time.
 const QUERY_SLICE: Duration = Duration::from_micros(250);
 /// A stopping agent keeps flooding for this long, so that the writes that it has just acknowledged reach a peer.
@@ -75,6 +77,7 @@ pub(crate) struct Driver {
     pub(super) advance_time: Time,
     next_renewal_time: Time,
     next_restore_time: Time,
+    next_history_budget_time: Time,
     stop_time: Option<Time>,
 }
 
@@ -106,6 +109,7 @@ impl Driver {
             advance_time: Time::ZERO,
             next_renewal_time: Time::ZERO,
             next_restore_time: Time::ZERO,
+            next_history_budget_time: Time::MAX,
             stop_time: None,
         };
         driver.describe_keys(keys);
@@ -208,6 +212,10 @@ impl Driver {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
             self.route_count_log.log_sudden_fall(now, self.node.table());
         }
+        if now >= self.next_history_budget_time {
+            self.next_history_budget_time = now + HISTORY_BUDGET_INTERVAL;
+            self.renew_history_budget();
+        }
         if now >= self.next_restore_time {
             self.restore_table_path(now);
         }
@@ -231,6 +239,7 @@ impl Driver {
     }
 
     fn handle_events(&mut self) -> anyhow::Result<()> {
+        self.save_own_history();
         let mut changed_members = Vec::new();
         // All transactions of these events are visible already.
         let visibility_time = LazyCell::new(get_unix_time);
@@ -299,6 +308,8 @@ impl Driver {
             .table_mut()
             .publish()
             .with_context(|| format!("cannot publish table-path {:?}", self.agent.constant_status.table_path))?;
+        self.next_history_budget_time = Time::ZERO;
+        self.renew_history_budget();
         self.agent.frontends.mark_published();
         self.agent.is_published.store(true, Ordering::Release);
         if !self.node.is_fresh() {

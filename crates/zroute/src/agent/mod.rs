@@ -6,6 +6,7 @@ mod expected_writes;
 mod feed;
 mod frontends;
 mod handle;
+mod history;
 mod known_users;
 mod log_file;
 mod log_thread;
@@ -14,6 +15,7 @@ mod member_log;
 mod metrics;
 mod mute_import;
 mod network_warnings;
+mod own_history;
 mod page;
 mod page_cache;
 mod peer_errors;
@@ -45,8 +47,10 @@ pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
 use self::frontends::Frontends;
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
+pub(crate) use self::history::HistorySnapshot;
 pub(crate) use self::known_users::KnownUsers;
 pub(crate) use self::metrics::{Metrics, Sample};
+pub(crate) use self::own_history::{Frame, FrameSnapshot, OwnHistory};
 pub(crate) use self::page::{OwnerView, RowFilter, RowPage, to_canonical_address};
 pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};
 pub(crate) use self::quarantine::{MAX_SAMPLE_BYTES, Quarantine, WRITE_REJECTION_REASONS};
@@ -60,6 +64,7 @@ pub(crate) struct Agent {
     pub(crate) protocol: ProtocolHandle,
     pub(crate) table: Reader,
     pub(crate) quarantine: Quarantine,
+    pub(crate) own_history: OwnHistory,
     pub(crate) metrics: Metrics,
     pub(crate) directory: DataDirectory,
     pub(crate) known_users: watch::Sender<KnownUsers>,

@@ -26,6 +26,7 @@ use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
+use super::history::start_history;
 use super::log_file::{LogFile, replay_log};
 use super::log_thread::run_log_thread;
 use super::mute_import::MuteImport;
@@ -111,6 +112,7 @@ impl PreparedAgent {
         }
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
+        let own_history = start_history(settings, &directory, &mut node);
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
@@ -140,6 +142,7 @@ impl PreparedAgent {
             protocol,
             table,
             quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
+            own_history,
             metrics: Metrics::new(dropped_log_lines),
             known_users: watch::Sender::new(KnownUsers::load(&directory, boot_id)),
             directory,
@@ -190,6 +193,8 @@ impl PreparedAgent {
         spawn_thread(tasks, "protocol", move || driver.run(command_queues, &heartbeat))?;
         let (log_agent, stall_path) = (agent.clone(), settings.disk_stall_file.clone());
         spawn_thread(tasks, "log", move || run_log_thread(&log_agent, log_file, &log_receiver, stall_path))?;
+        let history_agent = agent.clone();
+        spawn_thread(tasks, "history", move || history_agent.own_history.run_writer())?;
         if let Some(trace) = trace.clone() {
             spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
         }
@@ -225,6 +230,7 @@ impl RunningAgent {
     /// Saves what is still in memory, and removes [`STATUS_FILE`] and `transient_paths`.
     pub(crate) async fn finish_files(&self, mut transient_paths: Vec<PathBuf>) {
         transient_paths.push(self.agent.directory.get_file_path(STATUS_FILE));
+        self.agent.own_history.wait_until_written().await;
         let trace = self.trace.clone();
         let clean_up = spawn_blocking(move || {
             trace.inspect(|trace| trace.flush());

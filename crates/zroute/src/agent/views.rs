@@ -109,6 +109,10 @@ impl Agent {
         &self.constant_status.node
     }
 
+    pub(crate) fn get_region_name(&self) -> &str {
+        &self.constant_status.region
+    }
+
     /// Returns the verdict on `member` for a response that does not say whether the table is stale.
     pub(super) fn get_effective_verdict(&self, member: &MemberView<'_>) -> Verdict {
         // A stale table keeps each owner routable, but lookups return its rows only as last known.

@@ -7,30 +7,33 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zroute_client::{ExplainedInstance, Explanation, QuarantineEntry, Route, Verdict};
+use zroute_client::{ExplainedInstance, Explanation, HistoryFilter, QuarantineEntry, Route, Verdict};
 use zroute_proto::{CheckFailure, Health};
 use zroute_table::Row;
 
+use super::ApiState;
 use super::error::ApiResult;
+use super::history::list_changes;
 use super::json::{decode_health_settings, visit_metadata};
 use super::parameters::{Query, Segment, parse_limit, parse_name};
 use super::scan::Scan;
 use super::shared_addresses::warn_of_shared_addresses;
-use crate::agent::{Agent, OwnerView, RowFilter};
+use crate::agent::{OwnerView, RowFilter};
 
 const DEFAULT_LIMIT: usize = 100;
 /// Bounds the memory of an explanation.
 const MAX_EXPLAINED_INSTANCES: usize = 2000;
+const MAX_EXPLAINED_CHANGES: usize = 10;
 
 /// Explains every owner's instance with this id.
 #[utoipa::path(get, path = "/v1/explain/{id}", tag = "diagnostics", params(("id" = String, Path)),
     responses((status = 200, description = "No instances if no owner has the id", body = Explanation)))]
 pub(super) async fn explain_instance(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Segment(id): Segment,
 ) -> ApiResult<Json<Explanation>> {
     let id = parse_name("id", &id)?;
-    explain_rows(agent, &id, RowFilter { id: Some(id.clone()), ..RowFilter::default() }, MAX_EXPLAINED_INSTANCES).await
+    explain_rows(&api, &id, RowFilter { id: Some(id.clone()), ..RowFilter::default() }, MAX_EXPLAINED_INSTANCES).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -44,13 +47,13 @@ pub(super) struct ExplainParameters {
 #[utoipa::path(get, path = "/v1/apps/{app}/explain", tag = "diagnostics", params(("app" = String, Path), ExplainParameters),
     responses((status = 200, description = "No instances for an unknown app", body = Explanation)))]
 pub(super) async fn explain_app(
-    State(agent): State<Arc<Agent>>,
+    State(api): State<Arc<ApiState>>,
     Segment(app): Segment,
     Query(parameters): Query<ExplainParameters>,
 ) -> ApiResult<Json<Explanation>> {
     let app = parse_name("app", &app)?;
     let limit = parse_limit(parameters.limit, DEFAULT_LIMIT)?.min(MAX_EXPLAINED_INSTANCES);
-    explain_rows(agent, &app, RowFilter { app: Some(app.clone()), ..RowFilter::default() }, limit).await
+    explain_rows(&api, &app, RowFilter { app: Some(app.clone()), ..RowFilter::default() }, limit).await
 }
 
 #[derive(Default)]
@@ -73,7 +76,7 @@ impl Collector {
         if similar_count <= self.limit as u64 {
             let (node, reason) = (owner.node.clone(), describe_verdict(verdict, &owner.node, row));
             let check_passes = get_check_result(row).filter(|_| owner.is_readable).map(|result| result.is_ok());
-            let row = owner.is_readable.then(|| convert_row(owner, row));
+            let row = owner.is_readable.then(|| convert_row(&owner.node, &owner.region, row));
             self.owners.insert(node.clone());
             self.instances.push(ExplainedInstance {
                 node,
@@ -89,7 +92,8 @@ impl Collector {
     }
 }
 
-async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: usize) -> ApiResult<Json<Explanation>> {
+async fn explain_rows(api: &ApiState, name: &str, filter: RowFilter, limit: usize) -> ApiResult<Json<Explanation>> {
+    let (agent, id, app) = (&api.agent, filter.id.clone(), filter.app.clone());
     let stale = !agent.table.is_fresh() || agent.protocol.run_query(|driver| driver.has_incomplete_member()).await?;
     let scan = Scan::start(agent.clone(), RowFilter { includes_unreadable: true, ..filter })?;
     let Collector { instance_count, routable_count, mut instances, owners, .. } =
@@ -99,12 +103,15 @@ async fn explain_rows(agent: Arc<Agent>, name: &str, filter: RowFilter, limit: u
     };
     instances.sort_by_cached_key(get_key);
     instances.truncate(limit);
-    warn_of_shared_addresses(&agent, &mut instances).await?;
+    warn_of_shared_addresses(agent, &mut instances).await?;
     let mut quarantine = agent.quarantine.list_entries();
     quarantine.retain(|entry| owners.contains(&entry.source) || mentions_name(entry, name));
     let (instances, missing_owners) =
         agent.protocol.run_query(|driver| (driver.add_owner_lags(instances), driver.list_missing_owners())).await?;
-    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale }))
+    let history_filter = HistoryFilter { id, app, limit: Some(MAX_EXPLAINED_CHANGES), ..HistoryFilter::default() };
+    let history =
+        if instance_count == 0 { list_changes(api, history_filter).await.unwrap_or_default() } else { Vec::new() };
+    Ok(Json(Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale, history }))
 }
 
 fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {
@@ -159,7 +166,7 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
     }
 }
 
-fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
+pub(super) fn convert_row(node: &str, region: &str, row: &Row<'_>) -> Route {
     let mut metadata = BTreeMap::new();
     visit_metadata(row.metadata, |key, value| drop(metadata.insert(key.to_owned(), value.to_owned())));
     let ((ttl_seconds, check), parts) = (decode_health_settings(row), zroute_table::MetadataParts::split(row.metadata));
@@ -172,8 +179,8 @@ fn convert_row(owner: &OwnerView, row: &Row<'_>) -> Route {
         metadata,
         hosts: parts.iter_hosts().map(str::to_owned).collect(),
         ports: parts.iter_ports().map(|(name, number)| (name.to_owned(), number)).collect(),
-        node: owner.node.clone(),
-        region: owner.region.clone(),
+        node: node.to_owned(),
+        region: region.to_owned(),
         version: row.version,
         ttl_seconds,
         check,

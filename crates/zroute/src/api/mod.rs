@@ -7,6 +7,7 @@ mod declared_parameters;
 mod direct_lookups;
 mod error;
 mod explain;
+mod history;
 mod hosts;
 mod instances;
 mod json;
@@ -18,6 +19,7 @@ mod parse;
 mod permit_loan;
 mod propagation;
 mod resetting_socket;
+mod revert;
 mod route_parameters;
 mod routes;
 mod scan;
@@ -68,6 +70,7 @@ pub(crate) struct ApiState {
     large_lookup_permits: Arc<Semaphore>,
     waiting_lookup_permits: Semaphore,
     sample_permits: Semaphore,
+    history_permits: Arc<Semaphore>,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
 }
@@ -88,6 +91,7 @@ impl ApiState {
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             waiting_lookup_permits: Semaphore::new(routes::MAX_WAITING_LOOKUPS),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
+            history_permits: Semaphore::new(history::MAX_CONCURRENT_READS).into(),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)
@@ -142,6 +146,8 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(writes::replace_instances, instances::list_instances))
         .routes(routes!(writes::stop_instances))
         .routes(routes!(writes::drain_node, writes::undrain_node))
+        .routes(routes!(revert::revert_rows))
+        .routes(routes!(history::list_history))
         .routes(routes!(propagation::wait_for_propagation))
         .routes(routes!(routes::get_routes))
         .routes(routes!(hosts::resolve_host))

@@ -201,6 +201,7 @@ pub(super) async fn submit_write(
             return Err(ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", message));
         }
     };
+    agent.own_history.wait_until_written().await;
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;
     Ok(Json(WriteResult::new(version)))

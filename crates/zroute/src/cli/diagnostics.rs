@@ -7,6 +7,7 @@ use clap::Args;
 use zroute_client::{ChangeCount, Explanation, QuarantineEntry, Survey, SurveyNode};
 
 use super::error::{Error, Outcome};
+use super::history::build_history_table;
 use super::output::{Output, Table, format_count};
 use super::reads::format_boolean;
 use super::session::{Session, parse_seconds};
@@ -64,6 +65,10 @@ pub(super) async fn print_explanation(session: &mut Session, arguments: ExplainA
         Some(by_id) if by_id.instance_count > 0 => ("Instance", by_id),
         by_id => {
             let mut by_app = client.explain_app(name, arguments.limit).await?;
+            if let Some(by_id) = by_id.as_ref().filter(|by_id| by_app.instance_count == 0 && !by_id.history.is_empty())
+            {
+                by_app.history.clone_from(&by_id.history);
+            }
             // An instance whose only write was rejected has no row, and its quarantine entry is the explanation.
             for entry in by_id.into_iter().flat_map(|by_id| by_id.quarantine) {
                 if !by_app.quarantine.contains(&entry) {
@@ -78,12 +83,13 @@ pub(super) async fn print_explanation(session: &mut Session, arguments: ExplainA
 }
 
 fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanation: &Explanation) -> io::Result<()> {
-    let Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale } = explanation;
+    let Explanation { instances, instance_count, routable_count, quarantine, missing_owners, stale, history } =
+        explanation;
     if *instance_count == 0 && *stale {
         output.print_line(format_args!(
             "This agent holds no row for {name}, but its table is stale or incomplete; see `zroute status`."
         ))?;
-    } else if *instance_count == 0 && missing_owners.is_empty() {
+    } else if *instance_count == 0 && missing_owners.is_empty() && history.is_empty() {
         output.print_line(format_args!("This agent holds no row for {name}. It was never written, or was deleted."))?;
     } else if *instance_count == 0 {
         output.print_line(format_args!("This agent holds no row for {name}."))?;
@@ -111,6 +117,11 @@ fn print_explanation_text(output: &mut Output, kind: &str, name: &str, explanati
         for warning in instances.iter().filter_map(|instance| instance.warning.as_ref()) {
             output.print_line(format_args!("Warning: {warning}."))?;
         }
+    }
+    if !history.is_empty() {
+        output.print_line("")?;
+        output.print_line("Its last changes:")?;
+        output.print_table(&build_history_table(history.iter().map(Some)))?;
     }
     if !missing_owners.is_empty() {
         output.print_line("")?;

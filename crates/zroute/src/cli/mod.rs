@@ -6,6 +6,7 @@ mod config;
 mod diagnostics;
 mod error;
 mod fleet;
+mod history;
 mod output;
 mod propagation;
 mod reads;
@@ -77,6 +78,8 @@ pub enum Command {
     Verify(Request<diagnostics::VerifyArguments>),
     /// Show the owners and apps with the most changes
     Top(Request<diagnostics::TopArguments>),
+    /// List recent changes, with their times and writers
+    History(Request<history::HistoryArguments>),
     /// List rejected updates
     Quarantine(Request<diagnostics::QuarantineArguments>),
     /// Create or replace one of this server's instances
@@ -87,6 +90,8 @@ pub enum Command {
     Delete(Request<WriteArguments<writes::IdArguments>>),
     /// Commit a JSON or JSON Lines file as one transaction
     Apply(Request<WriteArguments<apply::ApplyArguments>>),
+    /// Write this server's instances as they were earlier
+    Revert(Request<WriteArguments<history::RevertArguments>>),
     /// Make all of this server's instances unroutable, without changing their rows
     Drain(Request<WriteArguments<NoArguments>>),
     /// Reverse `drain`
@@ -139,6 +144,8 @@ pub fn run_command<Root: CommandFactory>(command: Command) -> ExitCode {
         Command::Explain(request) => request.run(diagnostics::print_explanation),
         Command::Verify(request) => request.run(diagnostics::verify_fleet),
         Command::Top(request) => request.run(diagnostics::print_top),
+        Command::History(request) => request.run(history::print_history),
+        Command::Revert(request) => request.run(history::revert_rows),
         Command::Quarantine(request) => request.run(diagnostics::print_quarantine),
         Command::Put(request) => request.run_write(writes::put_instance),
         Command::Stop(request) => request.run_write(writes::stop_instances),

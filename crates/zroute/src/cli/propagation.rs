@@ -27,7 +27,7 @@ struct WaitLimits {
 #[command(mut_group("WaitLimits", |group| group.requires("wait")))]
 pub struct WriteArguments<A: Args> {
     #[command(flatten)]
-    arguments: A,
+    pub(super) arguments: A,
     /// Name the writer in the history
     #[arg(long, value_name = "NAME")]
     actor: Option<zroute_proto::Actor>,

@@ -108,6 +108,14 @@ pub(crate) struct Settings {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) max_table_rows: Option<u32>,
 
+    /// Memory for the latest changes of other servers; 1 MiB holds about 9,000, and 0 records none
+    #[arg(long, value_name = "MIB", default_value = "2", value_parser = clap::value_parser!(u16).range(..=4096))]
+    pub(crate) history_memory_mib: u16,
+
+    /// Disk space for the history of this server's rows, which bounds a revert; at least half of it stays filled
+    #[arg(long, value_name = "MIB", default_value = "32", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub(crate) history_disk_mib: u16,
+
     /// How long a loop may hang before the agent exits, so that its supervisor restarts it
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
     pub(crate) watchdog_timeout: Duration,

@@ -10,13 +10,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and content.
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/assets/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
     ("/assets/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
     ("/assets/api.js", JAVASCRIPT, include_str!("assets/api.js")),
     ("/assets/apps.js", JAVASCRIPT, include_str!("assets/apps.js")),
     ("/assets/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
+    ("/assets/history.js", JAVASCRIPT, include_str!("assets/history.js")),
     ("/assets/location.js", JAVASCRIPT, include_str!("assets/location.js")),
     ("/assets/main.js", JAVASCRIPT, include_str!("assets/main.js")),
     ("/assets/polling.js", JAVASCRIPT, include_str!("assets/polling.js")),

@@ -10,6 +10,7 @@ mod fair_share;
 mod faulty_peer;
 mod harness;
 mod health;
+mod history;
 mod hosts_and_ports;
 mod invalid_writes;
 mod lifecycle;

@@ -15,7 +15,10 @@
  * @typedef {{node: string, routable: boolean, verdict: string, reason: string, warning?: string,
  *   row: {id: string, app: string, address: string, state: string} | null}} ExplainedInstance
  * @typedef {{instances: ExplainedInstance[], instance_count: number, routable_count: number,
- *   quarantine: QuarantineEntry[]}} Explanation
+ *   quarantine: QuarantineEntry[], history: HistoryChange[]}} Explanation
+ * @typedef {{app: string, state: string, address: string, [field: string]: unknown}} HistoryRow
+ * @typedef {{time: string, node: string, id: string, actor: string | null, before: HistoryRow | null,
+ *   after: HistoryRow | null, verdict?: string}} HistoryChange
  * @typedef {{name: string, change_count: number, late_change_count: number}} ChangeCount
  * @typedef {{change_count: number, late_change_count: number, owners: ChangeCount[], apps: ChangeCount[]}} Top
  */
@@ -50,12 +53,20 @@ export function hasToken() {
 
 /**
  * @param {string} path Relative to the page, so that a reverse proxy may serve it under a prefix.
- * @returns {Promise<any>}
+ * @returns {Promise<Response>}
  */
-export async function fetchJson(path) {
+async function fetchResponse(path) {
   const headers = new Headers(hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {});
   const response = await fetch(path, { headers, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new ApiError(response.status, body.error.message);
-  return body;
+  if (!response.ok) throw new ApiError(response.status, (await response.json()).error.message);
+  return response;
+}
+
+/** @type {(path: string) => Promise<any>} */
+export const fetchJson = async (path) => (await fetchResponse(path)).json();
+
+/** @type {(path: string) => Promise<any[]>} */
+export async function fetchJsonLines(path) {
+  const text = await (await fetchResponse(path)).text();
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }

@@ -12,6 +12,7 @@ import {
   renderTable,
   updateChildren,
 } from "./dom.js";
+import { fetchHistory } from "./history.js";
 import { getParameter, setParameters } from "./location.js";
 
 const MAX_APPS = 12;
@@ -52,7 +53,9 @@ async function fetchMatches(text) {
   ]);
   /** @type {Match[]} */
   const matches = apps.map((app) => ({ ...app, target: `app:${app.app}`, label: app.app }));
-  if (byId?.instance_count || (apps.length === 0 && byId?.quarantine.length)) {
+  const deletedApp = apps[0]?.app === text ? undefined : await fetchExplanation(`app:${text}`);
+  if (deletedApp?.history.length) matches.unshift({ ...deletedApp, target: `app:${text}`, label: text });
+  if (byId?.instance_count || byId?.history.length || (apps.length === 0 && byId?.quarantine.length)) {
     matches.splice(apps[0]?.app === text ? 1 : 0, 0, { ...byId, target: `instance:${text}`, label: `instance ${text}` });
   }
   const notes = [matches.length === 0 ? "No app name or instance id matches." : truncated ? "More apps match." : ""];
@@ -119,6 +122,8 @@ export async function refreshApps(opensFirstMatch = false) {
   getElement("apps-note").textContent = note;
   markOutdated(false);
   renderInstances(target, explanation);
+  const renderHistory = await fetchHistory(explanation ? target : "");
+  if (startInputCount === inputCount) renderHistory();
 }
 
 /**
@@ -134,7 +139,7 @@ function handleInput(target, { delayMs = 0, opensFirstMatch = false } = {}) {
 
 /** @param {boolean} isOutdated */
 function markOutdated(isOutdated) {
-  for (const id of ["apps", "app-detail"]) getElement(id).classList.toggle("outdated", isOutdated);
+  for (const id of ["apps", "app-detail", "history"]) getElement(id).classList.toggle("outdated", isOutdated);
 }
 
 /** @param {Error} error */

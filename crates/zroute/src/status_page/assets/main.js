@@ -114,3 +114,4 @@ function showServers(filter) {
 handleButtonClicks("regions", (region) => showServers(`region:${region}`));
 handleButtonClicks("top-owners", (node) => showServers(`server:${node}`));
 handleButtonClicks("top-apps", openApp);
+handleButtonClicks("history", openApp);

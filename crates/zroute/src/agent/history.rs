@@ -1,0 +1,63 @@
+//! The protocol thread's side of the history of changes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use zroute_proto::{ChangeRecorder, Node, NodeId};
+
+use super::own_history::{FrameSnapshot, OwnHistory, RowState};
+use super::{DataDirectory, Driver};
+use crate::config::Settings;
+
+/// The history of all owners at one instant.
+pub(crate) struct HistorySnapshot {
+    /// The clock of the entries.
+    pub(crate) time_ms: u64,
+    pub(crate) own_frames: FrameSnapshot,
+    pub(crate) other_records: Vec<Arc<Vec<u8>>>,
+    /// The name and region of each member.
+    pub(crate) members: HashMap<NodeId, (String, String)>,
+}
+
+fn get_recorder(node: &mut Node) -> &mut ChangeRecorder {
+    node.get_recorder_mut().expect("the start has enabled the history")
+}
+
+fn get_row_state(node: &Node) -> RowState {
+    let (version, digest) = node.get_own_version_and_digest();
+    RowState { version, digest }
+}
+
+pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node: &mut Node) -> OwnHistory {
+    let [disk_bytes, memory_bytes] =
+        [settings.history_disk_mib, settings.history_memory_mib].map(|size| usize::from(size) << 20);
+    node.enable_history(disk_bytes / 2, memory_bytes);
+    OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms())
+}
+
+impl Driver {
+    /// Hands this node's latest changes to the history thread.
+    pub(super) fn save_own_history(&mut self) {
+        let recorder = get_recorder(&mut self.node);
+        if let Some((records, time_ms)) = recorder.take_own_records().zip(Some(recorder.get_time_ms())) {
+            self.agent.own_history.push_records(records, get_row_state(&self.node), time_ms);
+        }
+    }
+
+    /// The rows that a start loads are not changes, so the first call follows it.
+    pub(super) fn renew_history_budget(&mut self) {
+        get_recorder(&mut self.node).renew_budget();
+    }
+
+    pub(crate) fn snapshot_history(&mut self) -> HistorySnapshot {
+        let members =
+            self.node.iter_member_names().map(|(id, node, region)| (id, (node.into(), region.into()))).collect();
+        let (own_frames, recorder) = (self.agent.own_history.take_snapshot(), get_recorder(&mut self.node));
+        HistorySnapshot {
+            time_ms: recorder.get_time_ms(),
+            own_frames,
+            other_records: recorder.share_other_records(),
+            members,
+        }
+    }
+}

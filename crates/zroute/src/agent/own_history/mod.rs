@@ -1,0 +1,206 @@
+//! The history of this node's own rows: two files that take turns, and the frames that wait for them.
+//!
+//! No write depends on it. The files are not synced, and any loss shows as a gap between two frames.
+
+mod frame;
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+use self::frame::FrameReader;
+pub(crate) use self::frame::{Frame, RowState};
+use super::DataDirectory;
+
+const FILE_NAMES: [&str; 2] = ["history.old", "history.log"];
+/// A write's reply waits this long for its history, so that a kill after the reply leaves no gap.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A file and the length of its frames.
+type Segment = Option<(Arc<File>, u64)>;
+
+#[derive(Default)]
+struct State {
+    /// As in [`FILE_NAMES`].
+    segments: [Segment; 2],
+    pending: VecDeque<Frame>,
+    pending_bytes: usize,
+    /// The number of frames that have left `pending`.
+    removed_count: u64,
+    /// The rows after the last frame, and the time since which this process has known them.
+    current: (RowState, u64),
+    /// The disk is slow or failing, so replies do not wait.
+    is_behind: bool,
+}
+
+impl State {
+    fn get_pushed_count(&self) -> u64 {
+        self.removed_count + self.pending.len() as u64
+    }
+
+    fn remove_pending_frame(&mut self) {
+        self.pending_bytes -= self.pending.pop_front().as_ref().map_or(0, count_frame_bytes);
+        self.removed_count += 1;
+    }
+}
+
+fn count_frame_bytes(frame: &Frame) -> usize {
+    size_of::<Frame>() + frame.records.len()
+}
+
+pub(crate) struct OwnHistory {
+    paths: [PathBuf; 2],
+    /// The bound on each file, and on the pending frames.
+    max_segment_bytes: usize,
+    /// It is never held during a system call.
+    state: Mutex<State>,
+    has_pending_frames: Condvar,
+    /// The number of frames whose write has been attempted.
+    attempted_count: watch::Sender<u64>,
+}
+
+/// The frames at one instant.
+pub(crate) struct FrameSnapshot {
+    segments: [Segment; 2],
+    pending: Vec<Frame>,
+}
+
+impl FrameSnapshot {
+    /// Reads the frames, oldest first, each with whether changes are missing before it. The last has the current state.
+    pub(crate) fn iter_frames(&self) -> impl Iterator<Item = (Frame, bool)> {
+        let stored = self.segments.iter().flatten().flat_map(|(file, length)| FrameReader::new(file, *length));
+        stored.chain(self.pending.iter().cloned()).scan(RowState::default(), |previous_end, frame| {
+            let follows_gap = std::mem::replace(previous_end, frame.end) != frame.start;
+            Some((frame, follows_gap))
+        })
+    }
+}
+
+impl OwnHistory {
+    /// `current` is the state of the rows at `time_ms`. A file that cannot be opened counts as lost.
+    pub(super) fn open(directory: &DataDirectory, max_bytes: usize, current: RowState, time_ms: u64) -> Self {
+        let paths = FILE_NAMES.map(|name| directory.get_file_path(name));
+        let segments = paths.each_ref().map(|path| {
+            let file = File::options().read(true).write(true).open(path).ok()?;
+            let length = file.metadata().ok()?.len();
+            Some((Arc::new(file), length))
+        });
+        let state = Mutex::new(State { segments, current: (current, time_ms), ..State::default() });
+        let (has_pending_frames, attempted_count) = Default::default();
+        Self { paths, max_segment_bytes: max_bytes / 2, state, has_pending_frames, attempted_count }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Adds the `records` that have led to `end`.
+    pub(super) fn push_records(&self, records: Vec<u8>, end: RowState, time_ms: u64) {
+        let mut state = self.lock_state();
+        let (start, start_time_ms) = std::mem::replace(&mut state.current, (end, time_ms));
+        let frame = Frame { start, end, start_time_ms, records: records.into() };
+        state.pending_bytes += count_frame_bytes(&frame);
+        state.pending.push_back(frame);
+        while state.pending_bytes > self.max_segment_bytes {
+            state.remove_pending_frame();
+        }
+        drop(state);
+        self.has_pending_frames.notify_one();
+    }
+
+    pub(crate) fn take_snapshot(&self) -> FrameSnapshot {
+        let state = self.lock_state();
+        let (start, start_time_ms) = state.current;
+        let last_frame = Frame { start, end: start, start_time_ms, records: Default::default() };
+        let pending = state.pending.iter().cloned().chain([last_frame]).collect();
+        FrameSnapshot { segments: state.segments.clone(), pending }
+    }
+
+    /// Waits up to [`WRITE_TIMEOUT`] until the kernel has the frames so far.
+    pub(crate) async fn wait_until_written(&self) {
+        let Some(count) = Some(self.lock_state())
+            .filter(|state| !state.is_behind && !state.pending.is_empty())
+            .map(|state| state.get_pushed_count())
+        else {
+            return;
+        };
+        let mut attempted_count = self.attempted_count.subscribe();
+        if tokio::time::timeout(WRITE_TIMEOUT, attempted_count.wait_for(|attempted| *attempted >= count)).await.is_err()
+        {
+            let mut state = self.lock_state();
+            state.is_behind = state.removed_count < count;
+        }
+    }
+
+    /// Writes the pending frames for as long as the process runs.
+    pub(super) fn run_writer(&self) -> ! {
+        self.discard_torn_tail();
+        let mut has_failed = false;
+        loop {
+            let state = self.has_pending_frames.wait_while(self.lock_state(), |state| state.pending.is_empty());
+            let state = state.unwrap_or_else(PoisonError::into_inner);
+            let (frame, count) = (state.pending[0].clone(), state.removed_count + 1);
+            drop(state);
+            let result = self.append_frame(&frame);
+            let mut state = self.lock_state();
+            state.is_behind = result.is_err() || (state.is_behind && state.pending.len() > 1);
+            if let Ok(segment) = &result {
+                state.segments[1].clone_from(segment);
+                if state.removed_count < count {
+                    state.remove_pending_frame();
+                }
+            }
+            let attempted_count = if result.is_ok() { count } else { state.get_pushed_count() };
+            drop(state);
+            self.attempted_count.send_replace(attempted_count);
+            let had_failed = std::mem::replace(&mut has_failed, result.is_err());
+            if let Err(error) = result {
+                if !had_failed {
+                    tracing::warn!(%error, "cannot write the history, so a restart would leave a gap in it");
+                }
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    fn discard_torn_tail(&self) {
+        let Some((file, length)) = self.lock_state().segments[1].clone() else { return };
+        let mut reader = FrameReader::new(&file, length);
+        reader.by_ref().for_each(drop);
+        let length = reader.offset;
+        // Otherwise frames after a damaged one could reappear after new ones.
+        let segment = file.set_len(length).ok().map(|()| (file, length));
+        let _closed_after_unlock = std::mem::replace(&mut self.lock_state().segments[1], segment);
+    }
+
+    /// Returns the current segment with `frame`.
+    fn append_frame(&self, frame: &Frame) -> io::Result<Segment> {
+        let [old_path, path] = &self.paths;
+        let space = rustix::fs::statvfs(path.parent().unwrap_or(path))?;
+        if space.f_blocks > 0 && space.f_bavail.saturating_mul(space.f_frsize) < 2 * self.max_segment_bytes as u64 {
+            return Err(io::Error::other("less than history-disk-mib is free, and the log may need it"));
+        }
+        let (mut encoded, mut segment) = (Vec::new(), self.lock_state().segments[1].clone());
+        frame.append_to(&mut encoded);
+        if let Some(full) = segment.take_if(|(_, length)| *length as usize + encoded.len() > self.max_segment_bytes) {
+            match fs::rename(path, old_path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+            let _closed_after_unlock = std::mem::replace(&mut self.lock_state().segments, [Some(full), None]);
+        }
+        let (file, length) = match segment {
+            Some(segment) => segment,
+            None => (File::options().read(true).write(true).create(true).truncate(true).open(path)?.into(), 0),
+        };
+        file.write_all_at(&encoded, length)?;
+        Ok(Some((file, length + encoded.len() as u64)))
+    }
+}

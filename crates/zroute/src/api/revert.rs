@@ -1,0 +1,161 @@
+//! `POST /v1/revert`: an ordinary write whose changes come from this node's own history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use zroute_client::{Revert, RevertResult, RevertedRow};
+use zroute_proto::{Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, Write};
+use zroute_table::Row;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::explain::convert_row;
+use super::history::acquire_read_permit;
+use super::json::decode_health_settings;
+use super::write_client::{WriteClient, WriteHeaders, WriteParameters, parse_actor};
+use super::writes::submit_write;
+use crate::agent::{Agent, Frame, FrameSnapshot};
+
+const MAX_LISTED_CHANGES: usize = 1000;
+
+enum Target {
+    Version(u64),
+    BeforeActor(Actor),
+}
+
+fn iter_changes(frame: &Frame) -> impl Iterator<Item = HistoryChange<'_>> {
+    let get_change = |entry| if let HistoryEntry::Change(change) = entry { Some(change) } else { None };
+    HistoryEntries::new(&frame.records).filter_map(get_change)
+}
+
+fn create_short_history_error(message: String) -> ApiError {
+    ApiError::new(StatusCode::CONFLICT, "history_too_short", message)
+}
+
+/// Every change after a version.
+struct Suffix {
+    to_version: u64,
+    highest_version: u64,
+    frames: Vec<Frame>,
+}
+
+impl Suffix {
+    fn read(snapshot: &FrameSnapshot, target: &Target) -> ApiResult<Self> {
+        let (mut frames, mut min_version, mut highest_version) = (Vec::new(), 0, 0);
+        let mut to_version = if let Target::Version(version) = target { Some(*version) } else { None };
+        // The actor may have written within a gap that its first known change directly follows.
+        let (mut is_after_gap, mut is_actor_after_gap) = (false, false);
+        for (frame, follows_gap) in snapshot.iter_frames() {
+            let has_gap = HistoryEntries::new(&frame.records).any(|entry| matches!(entry, HistoryEntry::Gap { .. }));
+            highest_version = frame.end.version;
+            if follows_gap || has_gap {
+                (min_version, is_after_gap) = (if has_gap { frame.end.version } else { frame.start.version }, true);
+                frames.clear();
+            }
+            if let (None, Target::BeforeActor(actor)) = (to_version, target)
+                && let Some(change) = iter_changes(&frame).find(|change| change.actor == Some(actor.as_str()))
+            {
+                to_version = change.version.map(|version| version.saturating_sub(1));
+                is_actor_after_gap = is_after_gap && iter_changes(&frame).next() == Some(change);
+            }
+            is_after_gap &= has_gap || iter_changes(&frame).next().is_none();
+            if !has_gap && to_version.is_some_and(|version| frame.end.version > version) {
+                frames.push(frame);
+            }
+        }
+        let to_version = to_version.unwrap_or(highest_version);
+        if to_version > highest_version {
+            return Err(ApiError::invalid(format!(
+                "to_version {to_version} is invalid: this server's highest version is {highest_version}"
+            )));
+        }
+        if to_version < min_version || is_actor_after_gap {
+            let subject = match target {
+                Target::Version(_) => format!("to_version {to_version}"),
+                Target::BeforeActor(actor) => format!("the first change of before_actor {actor:?}"),
+            };
+            return Err(create_short_history_error(format!(
+                "this server's history may not reach {subject}; the lowest to_version is {min_version}"
+            )));
+        }
+        Ok(Self { to_version, highest_version, frames })
+    }
+
+    /// Returns the changes that undo the suffix, and the result without a write.
+    fn plan_revert(&self, agent: &Agent) -> ApiResult<(ChangeSet, RevertResult)> {
+        // Each changed row as it was, and as it is.
+        let mut rows = BTreeMap::<&str, [Option<Row<'_>>; 2]>::new();
+        for change in self.frames.iter().flat_map(iter_changes).filter(|change| change.version > Some(self.to_version))
+        {
+            rows.entry(change.id).or_insert([change.before, None])[1] = change.after;
+        }
+        rows.retain(|_, [earlier, current]| earlier.map(get_written_fields) != current.map(get_written_fields));
+        let mut builder = ChangeSetBuilder::default();
+        for (id, [earlier, _]) in &rows {
+            match earlier {
+                Some(row) => builder.push_stored_row(*row)?,
+                None => builder.push_delete(id)?,
+            }
+        }
+        let mut change_set = builder.finish()?;
+        change_set.sort_long_runs();
+        let convert =
+            |row: &Option<Row<'_>>| row.map(|row| convert_row(agent.get_node_name(), agent.get_region_name(), &row));
+        let changes = rows.iter().take(MAX_LISTED_CHANGES).map(|(&id, [earlier, current])| RevertedRow {
+            id: id.to_owned(),
+            before: convert(current),
+            after: convert(earlier),
+        });
+        let result = RevertResult {
+            version: self.highest_version,
+            to_version: self.to_version,
+            dry_run: true,
+            change_count: rows.len() as u64,
+            changes: changes.collect(),
+        };
+        Ok((change_set, result))
+    }
+}
+
+/// Returns what a client has written. A row that differs only in its verdict is not reverted.
+fn get_written_fields(row: Row<'_>) -> impl PartialEq {
+    (Row { version: 0, health: &[], ..row }, decode_health_settings(&row))
+}
+
+fn parse_request(body: &[u8]) -> ApiResult<(Target, bool)> {
+    let revert = serde_json::from_slice(body).map_err(|error| {
+        ApiError::invalid(format!("the body is invalid: {:.200}", error.to_string().escape_debug().to_string()))
+    })?;
+    match revert {
+        Revert { to_version: Some(version), before_actor: None, dry_run } => Ok((Target::Version(version), dry_run)),
+        Revert { to_version: None, before_actor: Some(actor), dry_run } => {
+            Ok((Target::BeforeActor(parse_actor("before_actor", actor.as_bytes())?), dry_run))
+        }
+        _ => Err(ApiError::invalid("the body is invalid: expected either to_version or before_actor")),
+    }
+}
+
+/// Writes this node's rows as they were at a version, in one transaction.
+#[utoipa::path(post, path = "/v1/revert", tag = "writes", params(WriteParameters, WriteHeaders), request_body = Revert,
+    responses((status = 200, description = "The changes are durable, unless it is a dry run", body = RevertResult)))]
+pub(super) async fn revert_rows(
+    State(api): State<Arc<ApiState>>,
+    client: WriteClient,
+    body: Body,
+) -> ApiResult<Json<RevertResult>> {
+    api.agent.check_ready()?;
+    let (target, is_dry_run) = parse_request(&api.body_budget.read_body(&api.agent, body).await?.bytes)?;
+    let (permit, agent) = (acquire_read_permit(&api).await?, api.agent.clone());
+    let plan = move || Ok((Suffix::read(&agent.own_history.take_snapshot(), &target)?.plan_revert(&agent)?, permit));
+    let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
+    if is_dry_run {
+        return Ok(Json(result));
+    }
+    let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
+    let Json(written) = submit_write(&api, &client, Write::Changes(changes), Some(permit)).await?;
+    Ok(Json(RevertResult { version: written.version, dry_run: false, ..result }))
+}
