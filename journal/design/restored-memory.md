@@ -57,8 +57,8 @@ Wrong guesses:
 | 7002991, 7048679, 7020270, 7023535 | [Errors of the checkers](../test-changes/reverts.md) |
 | 7026930, 5039097 | A merge brings the writer of a new boot before its link record. It needs no reused dot, and was fixed separately |
 | 7008658, 7016930, 7021638, 7053476 | A copy and its original take each other for themselves, and the only other server has moved. A reported copy now takes a new incarnation and transport id. **Open** without the device |
-| 5001013 | An owner is reverted to an earlier boot. Until its link record arrives, a peer hides its rows in a complete table. **Open** |
-| 7000272, 7060375 | A write misses a node while two copies of it run. Not traced further. **Open** |
+| 5001013 | An owner is reverted to an earlier boot. Until its link record arrives, a peer hides its rows in a complete table. [Unavoidable](#what-the-inputs-cannot-decide) |
+| 7000272, 7060375 | A write misses a node while two copies of it run. In 7060375 the copy's snapshot lacks the only peer's new address, and no link to it forms. **Open** |
 
 ## Results
 
@@ -72,10 +72,35 @@ Wrong guesses:
 
 These counts are too small to prove a lower rate.
 
-- 9204397: an owner drops an acknowledged row when a cut heals, after a removal, two restores and a copy. The cause was not found. It passes on cf1d9e40.
-- 9203343: a start from a backup shows older rows than its table had. The likely cause is that the backup is of an abandoned run, whose clock is later, so the table counts as outdated.
-- 9201534: two nodes show different versions of one conflict. Not traced.
-- 9102758: a node routes to a server 15 s after its death, after a neighbor was restored twice. The neighbor probably passes on the heartbeats of its snapshot.
+With the fixes disabled, eight tests of `reverts.rs` fail. The rule of 9002213 has a unit test, since in every scripted run the peer fetched the delete before the owner merged,
+also with a full table and at 16 delays of the heal. 9000561 has no scripted test. No guest with a VMClock device was run: the mapping is tested on a regular file.
 
-With the fixes disabled, seven tests of `reverts.rs` fail. `delete_after_a_revert_unroutes_*` and `write_after_a_revert_is_not_superseded_*` do not, so only seeds 9002213 and 7042652
-showed those two fixes. 9000561 has no scripted test. No guest with a VMClock device was run: the mapping is tested on a regular file.
+## The remaining seeds
+
+Most of them no longer failed on the published commit, since its rebase had changed their histories. They were traced on the build that had shown them.
+
+| Seed (1) | Cause | Outcome |
+| --- | --- | --- |
+| 9204397 | The owner was never restored. A late removal hid the rows that its new, empty directory had recovered, as documented. No write of that directory was lost | An error of the checker, which cd9cfd0e had corrected |
+| 9102758 | A restored parent confirmed a dead server with an answer from its snapshot | [K705](../bugs/membership/k705-answer-from-a-snapshot.md), fixed |
+| 9201534 | A delete raised only the listed version of a conflict, and the simulator did not read the table again | [An error of the simulator](../test-changes/reverts.md) |
+| 9203343 | The start had no table, so the table id played no part. The later changes were only on the copy of its one peer, and the original answered for that name | K291 |
+| 9102568 | As 5001013 | Unavoidable |
+| 9202119 | A copy and its original close each link between them as a connection to themselves | K715, fixed |
+| 9204579 | The owner has no link to a copy of a hub, which is the parent of a third node. That node gets no change, and masks the owner | **Open** |
+| 9303935 | A copy wrote while the original started from a backup, whose unverified rows then included those writes | An error of the checker |
+| 9403784 | After a long pause, a node reads a summary of an abandoned run from its socket buffer, and masks the owner 4.5 s later. That is the timeout of an earlier process's summary | **Open.** Next to try: the owner's answer drops such summaries |
+
+An attempt for 9204579 and `copy_of_a_memory_that_nobody_dials_finds_a_moved_host`: a node that closes the second link to one incarnation names its nonce in the hellos of the first.
+A process that never had that link takes a new incarnation. The original did so within 0.1 s, but the test still failed: the copy's link was closed before it had the moved server's record,
+and neither side dialed the other again. The change was dropped. Next to try: keep the second link open until the first has answered.
+
+## What the inputs cannot decide
+
+- **A revert to an earlier boot.** Until a packet of the restored process reaches a node, its inputs are those of a run without the revert, in which the rows have ended and an empty answer is right.
+  To be right in both runs, it would have to stay stale after every reboot. So the rows return like a write, once the owner has reconnected.
+- **A write after a revert that nothing reveals.** Without the counter or a neighbor's clock, the owner sees a later boot that has seen the dot of its write and deleted the row. Its inputs are the same
+  if no revert happened, and a replacement received that write and deleted it. Keeping the row in one run undoes an acknowledged delete in the other. Only a hash of the content in each
+  base, or a round trip before the commit, would tell them apart. Listing the row as a conflict in both was not tried, and would route it in neither.
+
+Both have expected-failure tests in `reverts.rs`.

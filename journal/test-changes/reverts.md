@@ -9,3 +9,23 @@
 | `has_lost_stop` | After a restore, it also counts a concurrent stop of the other run that was submitted earlier | Seeds 7020270, and 9102746 and 9102886 with both extra faults: the owner stops a row that a peer has withdrawn for such a stop. A stop beats a concurrent `running` |
 | Checker of stops | With a running copy, an acknowledged repeat does not count as a seen stop | It takes no version, and the original cannot know of the copy. Before, the collision period exempted all writes |
 | The view's digest | It is read at each required scan | Stricter. A dropped sibling changes no row, so the digest was outdated, as in 7023535 |
+
+## Review of the three looser rules
+
+Each was needed, and each exempted more than its reason covers.
+
+| Rule | Excess | Now |
+| --- | --- | --- |
+| `may_have_collided` | A revision with only pending writes was exempt after any collision period, whenever it was written | One of its writes must have collided |
+| `has_lost_stop` | It counted the revision itself, and any stop that is not certainly earlier, also from before the snapshot | Only a stop after a restored snapshot, by the other host or the abandoned run |
+| Checker of stops | It skipped all repeats and all deletes, also on a copy that knows of its restore | Only deletes, on the original or without the counter |
+
+## Later changes
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| The simulator's view | A table with a conflict is read at each required scan | Stricter. A delete can raise a conflict's listed version without a change of the table (9201534). `delete_by_a_copy_raises_the_version_*` fails without it |
+| Checker of answers | For 3.5 s after a restore to an earlier boot, a complete table may lack that owner | Looser. [No node can know yet](../design/restored-memory.md#what-the-inputs-cannot-decide). The limit is 1.5 s to notice the lost links and the 2 s of P3. An expected failure keeps the strict assertion |
+| Checker of conflicts | The unverified rows of a start without a table include the writes of another host of that name | Looser. That start cannot verify them either (9303935). All other conditions stay |
+| `write_after_a_revert_is_not_superseded_*` | The abandoned run starts and deletes the row whose version is reused | It passed without its fix, since the abandoned stop stayed in the digest. It fails now |
+| `delete_after_a_revert_unroutes_*` | It has two distant hosts, and asserts that the peer lacks the reused version | It never checked that state. It still passes without the rule, which the unit test `delete_after_a_revert_makes_a_conflict_*` guards |

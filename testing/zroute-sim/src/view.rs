@@ -132,6 +132,7 @@ pub(crate) struct NodeView {
     pub(crate) is_incomplete: bool,
     /// Some app has lost a route to a change that overtook another.
     pub(crate) has_gap_apps: bool,
+    pub(crate) has_conflict: bool,
     pub(crate) owners: Vec<OwnerView>,
     /// The table's mutation count at the last scan, or `None` if a member has changed since.
     pub(crate) mutation_count: Option<u64>,
@@ -240,6 +241,7 @@ impl Scanner {
         }
         view.is_incomplete = process.reader.are_rows_missing();
         view.has_gap_apps = !process.node.table().get_gap_apps().is_empty();
+        view.has_conflict = view.owners.iter().flat_map(OwnerView::iter_rows).any(|(_, row)| row.is_in_conflict);
         view.digest = process.node.get_status().digest;
         view.mutation_count = Some(process.node.table().get_mutation_count());
         (0..view.owners.len()).filter(|&owner| is_first_scan || view.owners[owner] != self.previous[owner]).collect()

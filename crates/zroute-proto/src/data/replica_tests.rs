@@ -450,3 +450,23 @@ fn verdict_after_a_disk_loss_is_a_conflict_only_if_a_lost_delete_has_ended_its_r
 fn lost_verdict_is_no_conflict_after_deletes_of_other_rows() {
     assert_eq!(merge_verdict_with_concurrent_request(0, Request::Delete(1)), Some(Standing::Current), "K603");
 }
+
+/// The peer lacks the version that the delete has reused, and has a higher one of its key from the abandoned run.
+#[test]
+fn delete_after_a_revert_makes_a_conflict_of_a_higher_version() {
+    let (abandoned, restored, peer) = (0, 1, HOST_COUNT);
+    let share_rows = |receiver| Step::Sync { sender: abandoned, receiver, is_delayed: false };
+    let first_write = Step::Write { host: abandoned, request: Request::Start(0) };
+    let mut world = World::run_steps(&[first_write, share_rows(restored), share_rows(peer)]);
+    world.nodes[restored].next_dot = world.nodes[abandoned].next_dot;
+    world.submit_write(abandoned, Request::Start(1));
+    world.submit_write(abandoned, Request::Start(0));
+    world.nodes[peer].apply_write(2, &world.writes[2]);
+    world.submit_write(restored, Request::Delete(0));
+
+    let (Node { replica, store, .. }, (snapshot, _)) =
+        (&world.nodes[restored], world.nodes[peer].build_snapshot(&DotSet::default()));
+    let repairs = replica.list_fork_repairs(store, &snapshot, snapshot.iter_entries(), 0);
+    let repairs = crate::data::change::ChangeIter(&repairs).map(|change| (change.id, change.has_conflict_verdict()));
+    assert_eq!(Vec::from_iter(repairs), [(KEYS[0], true)]);
+}

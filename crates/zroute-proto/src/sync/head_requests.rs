@@ -188,10 +188,12 @@ impl Synchronizer {
         own_head: Option<OwnerHead>,
     ) {
         // Requests travel only toward lower ranks, so they form no cycle.
-        if cx.links.get(connection).is_none_or(|link| link.get_direction() != Some(Direction::Down)) {
+        let Some(link) = cx.links.get(connection).filter(|link| link.get_direction() == Some(Direction::Down)) else {
             return;
-        }
-        let valid_from = cx.env.now.saturating_sub(millis(max_age_ms));
+        };
+        // An earlier answer can be older than this node's clock shows. No link survives a restore or a long suspension.
+        let running_since = link.opened_at.max(cx.detector.get_last_suspension_time().unwrap_or_default());
+        let valid_from = cx.env.now.saturating_sub(millis(max_age_ms)).max(running_since);
         let requests = &mut self.head_requests;
         let mut child = requests.children.remove(&connection).unwrap_or_default();
         child.requested_at = cx.env.now;

@@ -61,7 +61,7 @@ pub(crate) struct Context<'a> {
     pub state: LifecycleState,
     pub links: &'a mut LinkSet,
     pub topology: &'a Topology,
-    /// Only for the times since death in link map entries.
+    /// Only for the times since death in link map entries, and that of the last suspension.
     pub detector: &'a FailureDetector,
     pub replicas: &'a mut ReplicaStore,
 }

@@ -11,8 +11,16 @@ use crate::view::{ObservedRow, OwnerView};
 const ISOLATION_TIME: Duration = Duration::from_secs(5);
 /// The limit of P3 for one write.
 const MAX_TRANSIT_TIME: Duration = Duration::from_secs(2);
+/// A restored host notices the loss of its links within this time.
+const RECONNECTION_TIME: Duration = Duration::from_millis(1500);
 
 pub(super) struct AnswerChecker;
+
+/// Whether `owner` has returned to an earlier boot so recently that no packet may have shown that yet.
+fn is_boot_in_transit(evidence: &Evidence, owner: HostIndex) -> bool {
+    let time = evidence.owners[owner].boot_restore_time;
+    time.is_some_and(|time| evidence.now < time + RECONNECTION_TIME + MAX_TRANSIT_TIME)
+}
 
 impl Checker for AnswerChecker {
     fn get_promise(&self) -> Promise {
@@ -45,7 +53,8 @@ impl Checker for AnswerChecker {
         if evidence.may_be_muted(observer, owner) {
             return Ok(());
         }
-        if view.is_alive && !view.is_drained && view.iter_rows().any(is_running) {
+        if view.is_alive && !view.is_drained && !is_boot_in_transit(evidence, owner) && view.iter_rows().any(is_running)
+        {
             return Err(format!("n{observer} has a complete table without the live n{owner}: {view}"));
         }
         let last_contact = (0..evidence.views.len())

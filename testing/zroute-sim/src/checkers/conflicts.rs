@@ -53,7 +53,11 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
             |delete| history.is_forked() || !history.iter_writes(key, delete).all(WriteRecord::is_acknowledged);
         let may_be_verdict = history.keys[key].revisions[row.revision].is_monitored
             && history.iter_deletes(key, row.revision).any(is_unknown);
-        let is_inherited = |&write: &usize| history.writes[write].origin.time <= history.table_loss_time;
+        // The start cannot verify the writes of a namesake either.
+        let is_inherited = |&write: &usize| {
+            let origin = &history.writes[write].origin;
+            origin.time <= history.table_loss_time || history.table_loss_host.is_some_and(|host| host != origin.host)
+        };
         let is_rewritten = writes.iter().any(|write| !is_inherited(write) && has_arrived(*write));
         if writes.iter().any(is_inherited) && !is_rewritten && may_be_unverified(evidence, observer, owner) {
             continue;

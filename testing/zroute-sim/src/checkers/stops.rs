@@ -121,10 +121,11 @@ impl Checker for StopChecker {
         let host = history.writes[write].origin.host;
         let seen = self.0.entry((host, owner)).or_default();
         seen.keys.resize(history.keys.len(), SeenKey::default());
-        // A repeat takes no version on a host that cannot know of its running copy.
-        let has_copy = history.has_clone && history.has_restore();
+        // The delete of an absent row takes no version on a host that cannot know of its running copy.
+        let is_unaware = host == owner || !history.collision_periods.is_empty();
+        let has_copy = history.has_clone && history.has_restore() && is_unaware;
         for &(key, revision) in &history.writes[write].changes {
-            if has_copy && history.is_repeated(key, revision) {
+            if has_copy && history.keys[key].revisions[revision].state.is_none() {
                 continue;
             }
             seen.keys[key].add_revision(history, key, revision, evidence.get_view(host, owner).generation);

@@ -137,8 +137,12 @@ pub(crate) struct OwnerHistory {
     pub(crate) collision_periods: Vec<Range<Time>>,
     /// The period from each restored snapshot of this name to its restore.
     pub(crate) restored_periods: Vec<Range<Time>>,
+    /// When a restore last returned a host of this name to an earlier boot.
+    pub(crate) boot_restore_time: Option<Time>,
     /// When a host of this name last started without its table.
     pub(crate) table_loss_time: Time,
+    /// The host of that start.
+    pub(crate) table_loss_host: Option<HostIndex>,
     /// Whether such a start has had no contacts file, or a copy of one.
     pub(crate) has_restored_contacts: bool,
     /// For each process that ended during a disk fault, the period up to its end in which no log write could succeed.
@@ -225,7 +229,9 @@ impl OwnerHistory {
     /// Returns whether a stop or a delete after `revision` of `key` may have taken effect, and been lost with a disk.
     pub(crate) fn has_lost_stop(&self, key: Key, revision: usize) -> bool {
         // After a restore, the other run's stop can be concurrent without being later.
-        let may_follow = |index| index > revision || (self.has_restore() && !self.must_precede(key, index, revision));
+        let is_concurrent =
+            |index| self.is_of_other_run(key, index, revision) && !self.must_precede(key, index, revision);
+        let may_follow = |index| index > revision || (index < revision && is_concurrent(index));
         let mut later = self.keys[key].revisions.iter().enumerate().filter(|(index, _)| may_follow(*index));
         later.any(|(index, later)| !later.is_running() && !later.writes.is_empty() && self.may_be_lost(key, index))
     }

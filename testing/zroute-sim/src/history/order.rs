@@ -3,7 +3,7 @@
 //! Without a fork, it is the order of submission. Otherwise it has a lower bound (`must_precede`) and an upper bound
 //! (`may_precede`). Two writes of which neither may precede the other are certainly concurrent.
 
-use super::{Key, OwnerHistory, Setting, WriteKind, WriteOutcome};
+use super::{Key, OwnerHistory, Setting, WriteKind, WriteOutcome, WriteRecord};
 use crate::Time;
 use crate::knowledge::WriteSet;
 
@@ -108,12 +108,24 @@ impl OwnerHistory {
         deletes.flat_map(|revision| &revision.writes).filter(|&&other| !is_ordered(other)).count()
     }
 
+    /// Whether a write of revision `earlier` of `key` follows a restored snapshot, and is of another run than a write of `later`.
+    pub(super) fn is_of_other_run(&self, key: Key, earlier: usize, later: usize) -> bool {
+        self.iter_write_pairs(key, earlier, later).any(|(earlier, later)| {
+            let (earlier, later) = (&self.writes[earlier].origin, &self.writes[later].origin);
+            self.restored_periods.iter().any(|period| {
+                period.start <= earlier.time
+                    && (earlier.host != later.host || (earlier.time <= period.end && period.end <= later.time))
+            })
+        })
+    }
+
     /// Whether the repair of a collision may have replaced `revision` of `key`.
     pub(crate) fn may_have_collided(&self, key: Key, revision: usize) -> bool {
-        let mut answered_writes =
-            self.iter_writes(key, revision).filter(|write| write.outcome != WriteOutcome::Pending);
-        !self.collision_periods.is_empty()
-            && answered_writes.all(|write| self.has_collision_after(key, write.origin.time))
+        let has_collided = |write: &WriteRecord| self.has_collision_after(key, write.origin.time);
+        self.iter_writes(key, revision).any(has_collided)
+            && self
+                .iter_writes(key, revision)
+                .all(|write| write.outcome == WriteOutcome::Pending || has_collided(write))
     }
 
     /// Whether `key` has been written in a collision period that ends after `time`.

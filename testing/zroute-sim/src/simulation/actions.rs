@@ -283,6 +283,7 @@ impl Simulation {
         }
         if !has_resumed_table {
             self.evidence.owners[knowledge.owner].table_loss_time = now;
+            self.evidence.owners[knowledge.owner].table_loss_host = Some(host);
             self.evidence.owners[knowledge.owner].has_restored_contacts |= has_restored_contacts;
         }
         self.spread_writes();

@@ -53,6 +53,11 @@ impl Simulation {
         self.evidence.is_fresh(host)
     }
 
+    /// Returns whether an app without a route gets a fresh empty answer on `host`.
+    pub fn is_complete(&self, host: HostIndex) -> bool {
+        self.is_fresh(host) && !self.evidence.views[host].is_incomplete
+    }
+
     /// Returns the keys of `owner` that lookups on `observer` return, fresh or stale.
     pub fn get_routed_keys(&self, observer: HostIndex, owner: HostIndex) -> Vec<Key> {
         let rows = self.evidence.views[observer].owners[owner].iter_rows();

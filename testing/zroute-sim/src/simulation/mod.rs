@@ -288,12 +288,13 @@ impl Simulation {
         let process = self.fleet.hosts[host].process.as_ref();
         let Some(process) = process.filter(|process| view.is_ready || process.has_resumed_table) else { return Ok(()) };
         let table = process.node.table();
-        // `mutation_count` covers neither the siblings that no row shows, nor the own rows in private memory.
+        // `mutation_count` covers neither hidden siblings, nor the deletes that raise the version of a conflict, nor the
+        // own rows in private memory.
         if is_required {
             view.digest = process.node.get_status().digest;
         }
-        let requires_overflow = is_required && !std::ptr::eq(table, process.node.get_own_table());
-        if view.mutation_count == Some(table.get_mutation_count()) && !requires_overflow
+        let may_differ = is_required && (view.has_conflict || !std::ptr::eq(table, process.node.get_own_table()));
+        if view.mutation_count == Some(table.get_mutation_count()) && !may_differ
             || !is_required && table.get_total_row_count() > MAX_CONTINUOUSLY_SCANNED_ROWS
         {
             return Ok(());

@@ -47,6 +47,9 @@ impl Simulation {
         self.fleet.restore_host(destination, &mut replay.fleet, source);
 
         let evidence = &mut self.evidence;
+        if evidence.health.hosts[source].boot != replay.evidence.health.hosts[source].boot {
+            evidence.owners[owner].boot_restore_time = Some(now);
+        }
         evidence.knowledge.hosts[destination].record_restore(now, &replay.evidence.knowledge.hosts[source]);
         evidence.health.record_restore(now, destination, &replay.evidence.health, source, snapshot.time);
         evidence.views[destination].owners.iter_mut().for_each(|view| view.generation += 1);

@@ -4,7 +4,8 @@ use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simula
 use zroute_table::State;
 
 use crate::support::{
-    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, run_configured_scenario, run_scenario, seconds,
+    INITIAL_KEYS, Scenario, THREE_REGIONS, TestResult, assert_rows, list_ranked_hosts, run_configured_scenario,
+    run_scenario, seconds,
 };
 
 const OWNER: HostIndex = 1;
@@ -192,43 +193,164 @@ fn drain_of_the_snapshot_yields_to_the_abandoned_undrain() -> TestResult {
     })
 }
 
-/// The peers miss the abandoned version that the delete reuses, and have a higher one of its key.
+/// The peer misses the abandoned version that the delete reuses, and has a higher one of its key.
 #[test]
 fn delete_after_a_revert_unroutes_a_higher_version_of_the_abandoned_run() -> TestResult {
-    run_on_both_kinds_of_host(|simulation| {
-        simulation.apply_action(Action::SnapshotHost(OWNER))?;
-        simulation.isolate_hosts(0, &[OWNER])?;
-        simulation.commit_write(OWNER, ClientWrite::set_state(10..40, State::Starting))?;
-        simulation.run_for(seconds(0.01))?;
-        simulation.apply_action(Action::RemoveLinkFault(0))?;
-        simulation.start_instance(OWNER, 0)?;
-        simulation.run_for(seconds(0.002))?;
-        simulation.isolate_hosts(0, &[OWNER])?;
-        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
-        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
-        simulation.run_for(seconds(3.0))?;
-        simulation.heal_paths(0)?;
-        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
-        Ok(())
-    })
+    for has_vm_generation in [true, false] {
+        let configure = |options: &mut FleetOptions| options.has_vm_generation = has_vm_generation;
+        run_configured_scenario(&[("syd", 1), ("ams", 1)], 4, configure, |simulation| {
+            simulation.apply_action(Action::SnapshotHost(OWNER))?;
+            simulation.isolate_hosts(0, &[OWNER])?;
+            simulation.commit_write(OWNER, ClientWrite::set_state([5], State::Starting))?;
+            simulation.run_for(seconds(0.1))?;
+            simulation.apply_action(Action::RemoveLinkFault(0))?;
+            simulation.start_instance(OWNER, 0)?;
+            let version = simulation.find_row(OWNER, OWNER, 0).map(|row| row.version);
+            simulation.wait_until(seconds(1.0), |simulation| {
+                simulation.find_row(0, OWNER, 0).map(|row| row.version) == version
+            })?;
+            simulation.isolate_hosts(0, &[OWNER])?;
+            assert_eq!(simulation.get_held_keys(0, OWNER), INITIAL_KEYS, "the peer has the reused version");
+            simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+            simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+            simulation.run_for(seconds(3.0))?;
+            simulation.heal_paths(0)?;
+            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Starts a row under the version of an abandoned start, which a later boot of the abandoned run has deleted. With
+/// `restarts_peers`, no process is left whose clock could show the owner that it has lost time.
+fn start_row_that_abandoned_boot_has_deleted(simulation: &mut Simulation, restarts_peers: bool) -> TestResult {
+    simulation.apply_action(Action::SnapshotHost(OWNER))?;
+    simulation.start_instance(OWNER, 2)?;
+    simulation.apply_action(Action::Reboot(OWNER))?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+    simulation.run_until_converged()?;
+    simulation.commit_write(OWNER, ClientWrite::Changes(vec![(2, None)]))?;
+    simulation.run_for(seconds(5.0))?;
+    for peer in simulation.get_topology().get_other_hosts(&[OWNER]).into_iter().filter(|_| restarts_peers) {
+        simulation.apply_action(Action::KeepTable(peer))?;
+        simulation.restart_agent(peer, DiskState::Current)?;
+        simulation.run_until_converged()?;
+    }
+    simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+    simulation.start_instance(OWNER, 2)?;
+    simulation.run_until_converged()?;
+    assert_eq!(simulation.get_held_keys(0, OWNER), [0, 1, 2], "the acknowledged row is lost");
+    Ok(())
 }
 
 #[test]
 fn write_after_a_revert_is_not_superseded_by_a_boot_of_the_abandoned_run() -> TestResult {
+    run_on_both_kinds_of_host(|simulation| start_row_that_abandoned_boot_has_deleted(simulation, false))?;
+    run_with_vm_generation(|simulation| start_row_that_abandoned_boot_has_deleted(simulation, true))
+}
+
+/// K604.
+#[test]
+#[should_panic(expected = "the acknowledged row is lost")]
+fn write_after_a_revert_that_nothing_reveals_is_kept() {
+    run_scenario(THREE_REGIONS, |simulation| start_row_that_abandoned_boot_has_deleted(simulation, true))
+        .unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+/// Reverts [`OWNER`] to the time before its reboot. Its rows are then of the live boot again.
+fn revert_reboot(simulation: &mut Simulation) -> TestResult {
+    simulation.apply_action(Action::SnapshotHost(OWNER))?;
+    simulation.apply_action(Action::Reboot(OWNER))?;
+    simulation.run_for(seconds(10.0))?;
+    simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+    simulation.run_until_converged()?;
+    assert!(simulation.is_routed_everywhere(OWNER, &[]));
+    simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))
+}
+
+#[test]
+fn rows_of_a_restored_boot_are_routed_once_the_owner_has_reconnected() -> TestResult {
     run_on_both_kinds_of_host(|simulation| {
-        simulation.apply_action(Action::SnapshotHost(OWNER))?;
-        simulation.stop_instance(OWNER, 1)?;
-        simulation.apply_action(Action::Reboot(OWNER))?;
-        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        revert_reboot(simulation)?;
+        for _ in 0..50 {
+            // The checkers examine a view when it changes.
+            simulation.start_instance(8, 2)?;
+            simulation.run_for(seconds(0.1))?;
+        }
         simulation.run_until_converged()?;
-        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(2, None)]))?;
-        simulation.run_for(seconds(5.0))?;
-        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
-        simulation.start_instance(OWNER, 2)?;
-        simulation.run_until_converged()?;
-        assert_eq!(simulation.get_held_keys(0, OWNER), [0, 1, 2]);
+        assert_rows(simulation, OWNER, [&INITIAL_KEYS, &[], &[]]);
         Ok(())
     })
+}
+
+/// K604. No packet has told the peers of the revert yet.
+#[test]
+#[should_panic(expected = "a complete table lacks the rows")]
+fn rows_of_a_restored_boot_are_never_missing_from_a_complete_table() {
+    run_with_vm_generation(|simulation| {
+        revert_reboot(simulation)?;
+        simulation.run_for(seconds(0.01))?;
+        let is_complete = simulation.is_complete(8);
+        assert!(
+            !is_complete || simulation.get_routed_keys(8, OWNER) == INITIAL_KEYS,
+            "a complete table lacks the rows"
+        );
+        Ok(())
+    })
+    .unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+fn answer_from_a_snapshot_of_a_hub_confirms_no_dead_server() -> TestResult {
+    for has_vm_generation in [true, false] {
+        let configure = |options: &mut FleetOptions| options.has_vm_generation = has_vm_generation;
+        run_configured_scenario(&[("phx", 5)], 8, configure, |simulation| {
+            let ranked_hosts = list_ranked_hosts(simulation, 0);
+            let (uplinks, dead_host, child) = (&ranked_hosts[..3], ranked_hosts[3], ranked_hosts[4]);
+            // The start leaves an answer of each owner with the child's parent.
+            simulation.apply_action(Action::KeepTable(child))?;
+            simulation.restart_agent(child, DiskState::Current)?;
+            simulation.wait_until(seconds(10.0), |simulation| simulation.is_fresh(child))?;
+            simulation.apply_to_hosts(uplinks, Action::SnapshotHost)?;
+            simulation.apply_action(Action::Kill(dead_host))?;
+            simulation.run_for(seconds(16.0))?;
+            simulation.apply_to_hosts(uplinks, Action::Kill)?;
+            simulation.apply_action(Action::KeepTable(child))?;
+            simulation.restart_agent(child, DiskState::Current)?;
+            simulation.run_for(seconds(3.0))?;
+            simulation.apply_to_hosts(uplinks, |host| Action::RestoreSnapshot(host, host))?;
+            for _ in 0..150 {
+                simulation.run_for(seconds(0.1))?;
+                assert_eq!(simulation.get_routed_keys(child, dead_host), [], "the child routes to a dead server");
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// The copy's delete changes no row of the table, and only raises the version that the conflict is listed with.
+#[test]
+fn delete_by_a_copy_raises_the_version_of_a_conflict_on_every_node() -> TestResult {
+    const COPY: HostIndex = 4;
+    for seed in 0..4 {
+        let options = FleetOptions { has_vm_generation: true, ..FleetOptions::new(seed, Topology::new(&[("nrt", 5)])) };
+        let simulation = &mut Simulation::new(&options);
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.isolate_hosts(0, &[3, COPY])?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, COPY))?;
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.start_instance(OWNER, 0)?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.commit_write(COPY, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.heal_paths(0)?;
+        assert_rows(simulation, OWNER, [&[1], &[0], &[]]);
+    }
+    Ok(())
 }
 
 #[test]
