@@ -20,7 +20,7 @@ use crate::data::health::{CheckFailure, Health};
 use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
 use crate::event::Write;
-use crate::identity::dots::WriterId;
+use crate::identity::dots::{Dot, WriterId};
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::timers::{Time, Timer};
 use crate::wire::Phase;
@@ -74,9 +74,18 @@ impl VerdictState {
     }
 }
 
-/// Returns whether a row is active, and needs no write of a client to be routed.
-fn is_monitored(standing: Standing, content: &Content<'_>) -> bool {
-    standing == Standing::Current && is_active(content)
+/// Returns the content of an own entry if it is active, and can be routed without a write of a client.
+fn select_monitored_content<'a>(cx: &Context<'_>, entry: (Dot, Change<'a>, Standing)) -> Option<Content<'a>> {
+    let (dot, change, standing) = entry;
+    let replica = &cx.replicas[cx.env.own_index].replica;
+    let is_only_unverified = || {
+        let write_dot = change.get_write_dot(dot);
+        replica.history.is_unverified(write_dot)
+            && !replica.siblings.contains(change.id)
+            && !replica.history.may_be_deleted(change.id, dot, write_dot)
+    };
+    let needs_no_write = standing == Standing::Current || (standing == Standing::Conflict && is_only_unverified());
+    change.content.filter(|content| needs_no_write && is_active(content))
 }
 
 /// Returns the version of the client's last write of `row`, if the row has a lease that has not ended.
@@ -87,8 +96,8 @@ fn get_lease_version(row: &Row<'_>) -> Option<u64> {
 }
 
 /// Returns the key under which an earlier process may have saved the first check of `row`, if that passes.
-fn find_check_key(row: Row<'_>) -> Option<u32> {
-    let content = Change::from(row).content.filter(|content| is_monitored(row.standing, content))?;
+fn find_check_key(cx: &Context<'_>, row: Row<'_>) -> Option<u32> {
+    let content = select_monitored_content(cx, (Dot::from(&row), row.into(), row.standing))?;
     let health = Health::decode(row.health);
     (health.check.is_some() && health.failure.is_none()).then(|| compute_check_key(row.id, hash_instance(&content)))
 }
@@ -99,10 +108,9 @@ fn get_verdict_inputs<'a>(content: &Content<'a>) -> impl PartialEq + use<'a> {
 }
 
 impl LocalWriter {
-    /// Returns the latest content of a row for which [`is_monitored`] holds.
+    /// Returns the latest content of a row that [`select_monitored_content`] selects.
     fn find_monitored_content<'a>(&'a self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
-        let (standing, content) = self.find_latest_content(cx, id)?;
-        is_monitored(standing, &content).then_some(content)
+        select_monitored_content(cx, self.find_latest_change(cx, id)?)
     }
 
     /// Returns the health bytes to store for a client's upsert.
@@ -145,8 +153,7 @@ impl LocalWriter {
     /// Shows the monitor the stored content of a row, and returns that if the monitor follows it.
     fn track_row<'a>(&mut self, cx: &'a Context<'_>, id: &str) -> Option<Content<'a>> {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
-        let content =
-            row.and_then(|row| Change::from(row).content.filter(|content| is_monitored(row.standing, content)));
+        let content = row.and_then(|row| select_monitored_content(cx, (Dot::from(&row), row.into(), row.standing)));
         let lease_version = row.as_ref().and_then(get_lease_version);
         match &content {
             Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, lease_version),
@@ -171,7 +178,8 @@ impl LocalWriter {
         if verdicts.tracked_state.is_none() {
             let rows =
                 cx.replicas.get_own_table(cx.env).iter_rows(cx.env.own_index).filter(|row| !row.health.is_empty());
-            let keys = rows.flat_map(|row| [get_lease_version(&row).map(compute_key), find_check_key(row)]).flatten();
+            let keys =
+                rows.flat_map(|row| [get_lease_version(&row).map(compute_key), find_check_key(cx, row)]).flatten();
             let words = cx.replicas.get_table().iter_owner_words(cx.env.own_index);
             verdicts.monitor.lease_times =
                 LeaseTimes::load(words, &keys.collect(), std::mem::take(&mut verdicts.restored_ages));

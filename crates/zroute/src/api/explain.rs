@@ -149,7 +149,9 @@ fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {
         }
         Verdict::HostRebooted => format!("the host of {node} rebooted, and the row has not been written since"),
         Verdict::Conflict => {
-            format!("two histories of {node} disagree on the row, so it is unroutable until it is written again")
+            format!(
+                "two histories of {node} disagree on the row, or {node} has yet to verify it after a start without its table; write it again"
+            )
         }
         Verdict::Expired => {
             let ttl_seconds = Health::decode(row.health).ttl_seconds.unwrap_or_default();

@@ -66,10 +66,8 @@ fn expire_leases_of_old_disk(simulation: &mut Simulation, max_page_bytes: usize)
     simulation.apply_to_hosts(&OWNER_REGION, Action::Kill)?;
     simulation.apply_to_hosts(&OWNER_REGION, Action::DeleteTable)?;
     simulation.apply_action(Action::ForceNextStart(OWNER))?;
-    // An owner that knows of the cut-off members would not route the rows, and so would end no lease.
-    simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
-    simulation.wait_until(seconds(20.0), |simulation| simulation.is_fresh(OWNER))?;
-    simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, DiskState::Current))?;
+    let get_disk = |host| if host == OWNER { DiskState::Old } else { DiskState::Current };
+    simulation.apply_to_hosts(&OWNER_REGION, |host| Action::Start(host, get_disk(host)))?;
     let has_verdict = |simulation: &Simulation, key| {
         simulation.find_row(OWNER_REGION[0], OWNER, key).is_some_and(|row| Health::decode(row.health).is_expired)
     };

@@ -140,7 +140,7 @@ fn restart_after_unsaved_verdicts_drops_no_lost_row() -> TestResult {
     run_scenario(REGIONS, |simulation| {
         let check = Some(Check { http_path: None, interval_seconds: 1 });
         simulation.commit_write(OWNER, ClientWrite::Monitored(2..3, Health { check, ..Health::default() }))?;
-        // Only a snapshot's rows are routed, and so checked, while the holder is out of reach.
+        // Only a snapshot's rows are routed while the holder is out of reach.
         lose_write_after_backup(
             simulation,
             Action::SnapshotDisk(OWNER),
