@@ -3,18 +3,20 @@
 Usage: check.py OUTPUT_DIRECTORY. It exits with 1 if it finds a violation.
 """
 
+import itertools
 import json
 import math
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from model import DEATH_BOUND_S, Episode, Write
+from model import DEATH_BOUND_S, RETURN_BOUND_S, Episode, Write
 
 LEASE_TTL_S = 4
 # A shorter pause or restart must change no route. The documents promise 4 s.
 TOLERATED_OUTAGE_S = 3
-RETURN_BOUND_S = 10
+# These can remove a member, or give its name to another host.
+MEMBERSHIP_FAULTS = ("remove_and_return", "remove_and_replace", "leave_and_return", "replace_across_cut", "start_clone")
 HEALTH_IDS = ("lease", "check-stable", "check-toggled")
 
 
@@ -45,6 +47,7 @@ class Checker:
             episode = Episode(self.record, start, checkpoint["time"], initial_writes)
             for read in episode.select_entries("reads", "end"):
                 self.check_read(episode, read)
+            self.check_unverified_rows(episode)
             self.check_settings(Episode(self.record, start, checkpoint["settings_time"], initial_writes), checkpoint)
             self.check_views(checkpoint)
             start, initial_writes = checkpoint["time"], self.check_final_rows(episode, checkpoint)
@@ -193,8 +196,48 @@ class Checker:
             and (write.content["app"], write.boot) == (read["app"], boot)
             and (write.history == anchor.history or episode.is_before(anchor, write))
             and not episode.may_be_in_doubt(read["name"], write)
+            and not episode.may_be_unverified(read["name"], write, read["start"], read["end"])
             for write in writes
         ) and (len({write.history for write in writes[1:]}) <= 1)
+
+    def check_unverified_rows(self, episode):
+        """Check that no row from before a disk loss is routed during a cut that has kept a member from answering."""
+        if any(fault["kind"] in MEMBERSHIP_FAULTS for fault in episode.select_entries("faults")):
+            return
+        for history, cut in itertools.product(episode.select_entries("histories"), self.record["cuts"]):
+            if not cut["start"] < history["time"] < cut["end"]:
+                continue
+            known_times = self.find_history_arrivals(episode, history)
+            for read in episode.select_entries("reads", "end"):
+                if (
+                    read["name"] != history["name"]
+                    or not known_times[self.name_by_host.get(read["host"])]
+                    < read["start"]
+                    < read["end"]
+                    < cut["end"] - 1
+                    # The library can still have the deleted table.
+                    or (read["interface"] == "library" and not read["is_fresh"])
+                ):
+                    continue
+                holds = all(
+                    any(history["time"] < request["end"] and request["start"] < read["end"] for request in requests)
+                    for requests in (self.requests_by_serial[serial] for serial, _ in read["routes"])
+                )
+                self.verify_rule("unverified rows are not routed", holds, read["start"], read, history)
+
+    def find_history_arrivals(self, episode, history):
+        """Return by name when each server had certainly applied a write of `history`."""
+        times = defaultdict(lambda: math.inf)
+        requests = [request for request in episode.select_entries("writes", "start") if request["status"] == 200]
+        first_end = min(
+            (request["end"] for request in requests if request["history"] == history["id"]), default=math.inf
+        )
+        times[history["name"]], names = first_end, set(self.name_by_host.values())
+        for wait in episode.select_entries("waits", "start"):
+            holders = names - {*wait["pending"], *wait["unreachable"], *wait["muted"]}
+            if wait["history"] == history["id"] and wait["start"] > first_end and wait["applied_count"] == len(holders):
+                times.update({name: min(times[name], wait["end"]) for name in holders})
+        return times
 
     def check_settings(self, episode, checkpoint):
         for observer, verdicts in checkpoint["verdicts"].items():

@@ -24,6 +24,8 @@ ROW_IDS = [*PLAIN_IDS, *SWAP_IDS, "canary", "lease", "check-stable", "check-togg
 LEASE_TTL_S = 4
 CHECK_PORTS = {"check-stable": 9000, "check-toggled": 9001}
 serials = itertools.count(1 << 17)
+# The contents that have hosts and named ports. 0.3.0 refuses those.
+extended_serials = set()
 
 
 class Backend:
@@ -53,8 +55,14 @@ def create_content(name, row_id, state="running", suffix="a"):
     return {"serial": next(serials), "state": state, "app": f"{name}-{suffix}"}
 
 
+def get_extended_fields(serial):
+    is_extended = serial in extended_serials
+    return {"hosts": [f"s{serial}.example.com"], "ports": {"grpc": 1024 + serial % 60000}} if is_extended else {}
+
+
 def encode_row(row_id, content):
     row = {"id": row_id, "app": content["app"], "state": content["state"], "address": encode_serial(content["serial"])}
+    row.update(get_extended_fields(content["serial"]))
     if row_id == "lease":
         row["ttl_seconds"] = LEASE_TTL_S
     if row_id in CHECK_PORTS:
@@ -63,7 +71,11 @@ def encode_row(row_id, content):
 
 
 def decode_row(row):
-    return [row["node"], row["id"], decode_serial(row["address"]), row["version"], row["state"], row["routable"]]
+    """Return a listed row. If its hosts or ports are not those of its address, its serial is one that nobody wrote."""
+    serial = decode_serial(row["address"])
+    if {field: row[field] for field in ("hosts", "ports") if row.get(field)} != get_extended_fields(serial):
+        serial = -serial
+    return [row["node"], row["id"], serial, row["version"], row["state"], row["routable"]]
 
 
 def send_write(host, kind, changes, method, path, body=None):
@@ -145,8 +157,11 @@ def write_random_change(host, generator, mode):
         write_rows(host, {row_id: create_content(name, row_id, generator.choice(["running", "running", "stopped"]))})
     else:
         row_id = generator.choices(PLAIN_IDS, PLAIN_WEIGHTS)[0]
-        state = generator.choices(["running", "stopped", "draining", None], [10, 6, 1, 2])[0]
-        write_rows(host, {row_id: state and create_content(name, row_id, state, generator.choice("aaab"))})
+        state = generator.choices(["running", "stopped", "draining", "suspended", None], [10, 4, 1, 2, 2])[0]
+        content = state and create_content(name, row_id, state, generator.choice("aaab"))
+        if content and generator.random() < 0.5:
+            extended_serials.add(content["serial"])
+        write_rows(host, {row_id: content})
 
 
 def look_up_routes(host, interface, app, table):

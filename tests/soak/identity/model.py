@@ -7,6 +7,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 DEATH_BOUND_S = 15
+RETURN_BOUND_S = 10
 TOMBSTONE_COUNT = 64
 
 
@@ -45,6 +46,7 @@ class Episode:
         self.deletes = defaultdict(list)
         self.add_writes()
         self.anchor_times = {}
+        self.unverified_periods = self.find_unverified_periods()
 
     def select_entries(self, section, field="time"):
         return [entry for entry in self.record[section] if self.start < entry[field] <= self.end]
@@ -122,6 +124,28 @@ class Episode:
                 if not self.is_before(write, delete)
             )
             > TOMBSTONE_COUNT
+        )
+
+    def find_unverified_periods(self):
+        """Return (name, start, end) of each disk loss after which a member was out of reach, until all could answer."""
+        periods = []
+        outages = sorted(self.record["outages"] + self.record["cuts"], key=lambda outage: outage["start"])
+        for history in self.select_entries("histories"):
+            name, start = history["name"], history["time"]
+            own_ends = [it["end"] for it in outages if it.get("name") == name and it["start"] <= start <= it["end"]]
+            answer_time, end = max(own_ends, default=-math.inf), None
+            for outage in outages:
+                if outage.get("name") != name and outage["start"] < answer_time and start < outage["end"]:
+                    answer_time = end = max(answer_time, outage["end"] + RETURN_BOUND_S)
+            if end:
+                periods.append((name, start, end))
+        return periods
+
+    def may_be_unverified(self, name, write, start, end):
+        """Return whether `write` precedes a disk loss whose owner may lack a member's answer between `start` and `end`."""
+        return any(
+            owner == name and write.start < loss_time < end and start < answer_time
+            for owner, loss_time, answer_time in self.unverified_periods
         )
 
     def list_final_writes(self, key):

@@ -87,6 +87,16 @@ def plant_drains(record):
         verdicts.update(dict.fromkeys(verdicts, "drained"))
 
 
+def plant_routed_unverified_rows(record):
+    """Record a disk loss inside a cut for every owner, whose canaries stay routed."""
+    end = record["checkpoints"][0]["time"]
+    record["faults"] = []
+    for history in record["histories"]:
+        requests = [request for request in record["writes"] if request["history"] == history["id"]]
+        history["time"] = requests[1]["start"] if requests[1:] else history["time"]
+    record.setdefault("cuts", []).append({"names": [], "hosts": [], "start": 0, "end": end})
+
+
 PLANTS = {
     plant_outdated_routes: ["routes follow confirmed writes", "P6 shown stops"],
     plant_empty_answers: ["healthy rows stay routed"],
@@ -100,6 +110,7 @@ PLANTS = {
     plant_differing_watch: ["P8 equal rows"],
     plant_differing_dns: ["interfaces agree"],
     plant_drains: ["drains and mutes persist"],
+    plant_routed_unverified_rows: ["unverified rows are not routed"],
 }
 
 
