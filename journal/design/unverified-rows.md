@@ -31,7 +31,7 @@ The quorum then decides only freshness, and needs two rules instead of three: a 
 ## Cost
 
 - After the loss of disk and table within one boot, one dead member keeps all earlier rows unrouted until a client writes them. Lease renewals are such writes. `zroute status` names the member.
-- Leases and checks of those rows do not run meanwhile.
+- Leases and checks of those rows did not run meanwhile, which was [K801](../bugs/leases/k801-unverified-rows-are-not-monitored.md).
 - A backup beside one ready neighbor in a minority is fresh, and may list older versions of its rows, none of them routed. It waited before.
 - A snapshot that is restored within one boot, with its `members.json`, is trusted beside one ready neighbor. It needed a majority or the witnesses before.
 
@@ -52,4 +52,4 @@ The mount's id also changes with each new container, and not with a rollback in 
 K291 and K14 still show: `owner_recovers_a_write_that_only_one_of_two_namesakes_holds` and `disk_snapshot_from_before_the_other_members_founds_no_cluster_with_bootstrap`
 are expected to fail, as is `disk_snapshot_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` for K13.
 
-One gap is accepted: the threshold is a version. If the clock is behind and a late holder brings rows above it, those are routed although another member is still silent.
+One gap is open as [K800](../bugs/recovery/k800-threshold-below-lost-versions.md): the threshold is a version. If the clock is behind and a late holder brings rows above it, those are routed although another member is still silent.

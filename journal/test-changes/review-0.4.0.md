@@ -72,3 +72,51 @@ By another model, which wrote none of these. It read them, and ran neither Pytho
 
 The checker of answers judges only rows that the observer holds. P3 and the checker of healthy routes cover missing ones, within their exemptions.
 `check_departure` was stricter than its comment said: convergence erased the outages that should exempt a failed holder. That found [K710](../bugs/identity/k710-one-holder-after-a-fence.md).
+
+## From cf1d9e40 to e89cbb2e
+
+This is a model's review too, by an agent that wrote none of these changes. It read the changed tests, fault scripts and checkers as diffs, beside the entries of this directory.
+It did not read the new tests, the lab's workload or the golden files, and ran no audit.
+
+### The product promises less
+
+| Change | Tests | Stated in |
+| --- | --- | --- |
+| Rows from before a disk loss wait for every member | `quorum.rs`, `lost_stops.rs`, `unfinished_loads.rs`, and two scripts that now write the row first. Each requires the new outcome exactly | The guarantees and the changelog |
+| A start in a minority is fresh beside one ready neighbor | `assert_start_waits` became `assert_only_new_rows_are_routed`. It samples more often, but only the owner's table. The identity check now covers the peers' | The runbook and the changelog |
+| So a snapshot of a disk in a minority routes a stopped instance, where 0.3.0 stays stale | None covered it. `snapshot_in_minority_routes_stopped_instance.py` is new | **Only the journal,** and K13 in general terms |
+| Leases and checks of unverified rows did not run | `verdicts_after_an_old_disk_undo_no_lost_write` got a setup without such rows | **Only the journal.** It was [K801](../bugs/leases/k801-unverified-rows-are-not-monitored.md). The test has its earlier setup again |
+| A clock that is behind defeats the verification | None covered it | **Only the journal,** while the guarantees denied it. It is [K800](../bugs/recovery/k800-threshold-below-lost-versions.md) |
+| A late removal hides recovered rows | The checker of durability | The runbook. The changelog's row on removals does not name this case |
+| Ordinary changes can mask an owner that has lost its table, and a new address is a stop | The checker of healthy routes, and the simulator's rows | The guarantees. The changelog has the second |
+| A write that waits for a stalled disk gets 507 | `--own-write` accepted any status, also 200. It now requires 507 | The changelog and the API |
+| A watch on a Unix socket counts from a header | The script bounds the header on both sides, and fails without it | The API |
+
+### Other tests
+
+| Change | Verdict |
+| --- | --- |
+| `replica_tests.rs` | Stricter: a verdict from another table no longer excuses a conflict. The rest of K603 is an expected failure |
+| `verdict_beside_lost_deletes_unroutes_healthy_row.py`, `restart_after_unsaved_verdicts_drops_no_lost_row` | As strict. They need a routed row, which only a snapshot now has |
+| The three scripts and two tests whose start is interrupted earlier | As strict. The scripts and `flood_record_of_unfinished_start` still assert that the start is unfinished |
+| `owner_without_a_quorum_is_unrouted_until_it_is_ready`, deleted | Right. Its scenario has the opposite, documented outcome, and is kept |
+| `stop_under_the_version_of_an_abandoned_start_takes_effect` | Right. It still lists every row exactly |
+| The two tests of K604 by seed, deleted | Weaker. Seed 5001013 is still open, and no test shows that revert to an earlier boot. The known issues mark K604 as untested |
+| Marks from `open` to `fixed` or `open-strict`; new fields in fixtures; `accepts force` | Stricter, or equal |
+
+### Checkers
+
+| Exemption | Verdict |
+| --- | --- |
+| Simulator: masks for stops, and boots after a revert | Stricter |
+| Simulator: a repeat after a reboot in transit, a resumed table's held row, undiscoverable hosts, pending writes in a collision | Acceptable. Each is bounded by a time or by a state that the documents name |
+| Simulator: `check_departure` | Acceptable. It is K27, with all peers of that moment |
+| Simulator: `may_be_unverified` | **Wider than the documents.** One disk fault or minority start at any earlier time counts as a reason, and an own disk may wait for every member instead of a quorum. It can hide only an unrouted row, and only while a member is missing |
+| Simulator: `may_be_hidden`, now also for shown revisions | **Too wide,** as above: any fork after a removal suffices |
+| Simulator: a repeat beside a running copy is no seen stop | The product can lose that acknowledged stop. Only K604's "a write just after the revert" comes near it. It applies for the rest of the run |
+| Audit: the excuses that were removed or narrowed | Stricter |
+| Audit: `may_be_lost` | **Wider than the documents.** While a holder is out of reach, a route to an older row is still only a limit, although that row must now be unrouted. The identity check requires that |
+| Audit: `list_unverified_periods` | **Wider:** an own disk may wait for a majority, where one ready neighbor is a quorum. For probes the excuse lasts until the next write, not until the period's end |
+| Audit: `may_conflict`, shorter metadata, a node's own long silence | Acceptable. The first two are documented, and the third needs an impaired owner |
+
+The wide ones were not narrowed, since that needs sweeps and audits to rule out false reports.

@@ -55,7 +55,7 @@ with fleet:
     owner.start()
     wait_for_writes(owner)
     assert not owner.get_rows("app=web"), "the owner has recovered too early"
-    # The holder has not answered, so the inherited row is checked and routed only after a write.
+    # The holder has not answered, so the inherited row is routed only after a write.
     owner.commit_changes([make_upsert("checked-1", "checked", check={"type": "tcp"})])
     wait_for_verdict(True)
     if "--control" not in sys.argv:
