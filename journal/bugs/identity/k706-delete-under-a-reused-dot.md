@@ -7,5 +7,7 @@
 **Cause,** from the trace and not confirmed by a fix. The row is of a later writer of the first run. The second run has used the delete's dot for a write that the peers have seen, so they ignore the delete.
 The owner merges the row beside its own tombstone. Both sides then have equal dots and entries, and the digest covers no tombstone, so nothing compares them.
 
-**Open; no fix or scripted test was built.** Next to try: when the owner compares all rows with a peer, it repeats each unverified delete whose dot the peer has seen without its tombstone,
+**Open; no fix was built.** Next to try: when the owner compares all rows with a peer, it repeats each unverified delete whose dot the peer has seen without its tombstone,
 as it does for a drain. Or the digest covers the tombstones.
+
+**Test.** `delete_after_two_reverts_unroutes_the_row_of_an_abandoned_writer` is expected to fail.

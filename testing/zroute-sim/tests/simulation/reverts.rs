@@ -415,3 +415,27 @@ fn repeated_delete_after_a_revert_unroutes_the_row_of_the_abandoned_run() -> Tes
         Ok(())
     })
 }
+
+/// K706. The delete takes the version of the second run's start, which the peers have seen.
+#[test]
+#[should_panic(expected = "Convergence")]
+fn delete_after_two_reverts_unroutes_the_row_of_an_abandoned_writer() {
+    run_scenario(THREE_REGIONS, |simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.start_instance(OWNER, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.find_row(0, OWNER, 2).is_some())?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.run_until_converged()?;
+        assert!(!simulation.get_routed_keys(0, OWNER).contains(&0), "the deleted row is routed");
+        Ok(())
+    })
+    .unwrap_or_else(|violation| panic!("{violation}"));
+}
