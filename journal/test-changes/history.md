@@ -3,3 +3,4 @@
 | Test | Change | Reason |
 | --- | --- | --- |
 | `invalid_writes::every_operation_refuses_an_undeclared_query_parameter` | The expected message ends with `accepts force` instead of `accepts none` | Writes of rows have that parameter |
+| `watch::filtered_watch_sees_exactly_its_apps_changes` | It matches the three earlier fields of `synced` instead of comparing the whole line | The line has a random `cursor` |

@@ -186,6 +186,12 @@ impl Client {
         self.open_stream(request.query(&[("app", app)]).query(&[("snapshot", snapshot)])).await
     }
 
+    /// Continues a watch of `app` after the line that had `cursor`, or starts with [`WatchEvent::Reset`].
+    pub async fn resume_watch(&self, app: Option<&str>, cursor: &str) -> Result<JsonLines<WatchEvent>, Error> {
+        let request = self.build_request(Method::GET, &["v1", "watch"]);
+        self.open_stream(request.query(&[("app", app), ("after", Some(cursor))])).await
+    }
+
     /// Streams the recorded changes that match `filter`, oldest first.
     pub async fn list_history(&self, filter: &HistoryFilter) -> Result<JsonLines<HistoryLine>, Error> {
         self.open_stream(self.build_request(Method::GET, &["v1", "history"]).query(filter)).await

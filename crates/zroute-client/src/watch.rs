@@ -54,6 +54,9 @@ pub enum WatchEvent {
         /// Whether routes may be missing, so that an app without a routable row may still have instances.
         #[serde(default)]
         incomplete: bool,
+        /// Resumes the watch after this line.
+        #[serde(default)]
+        cursor: String,
     },
     /// The agent runs and its table is fresh. After `synced`, it arrives at least once a second.
     Heartbeat,
@@ -61,8 +64,11 @@ pub enum WatchEvent {
     Commit {
         /// The time from the agent's receipt of the request until the rows had this state.
         elapsed_ms: u64,
+        /// Resumes the watch after this line.
+        #[serde(default)]
+        cursor: String,
     },
-    /// The reader fell behind. It must discard its state; a new snapshot follows.
+    /// The reader fell behind, or its cursor has expired. It must discard its state; a new snapshot follows.
     Reset,
     /// A line from a newer agent, which a client can ignore.
     #[serde(other)]

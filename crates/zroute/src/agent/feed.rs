@@ -40,7 +40,7 @@ impl TableFreshness {
 
 pub(crate) enum FeedItem {
     /// The position from which a new subscriber receives items.
-    Subscribe,
+    Subscribe(Subscription),
     Rows(OwnerView, CapturedChanges),
     /// The rows of an owner, because their `routable` field changed or they became readable, and the apps of the rest.
     Page(RowPage, OmittedApps),
@@ -100,6 +100,7 @@ impl FeedReceiver {
 }
 
 /// Keeps the capture of changes on.
+#[derive(Clone)]
 pub(crate) struct Subscription {
     _token: Arc<()>,
 }
@@ -151,8 +152,9 @@ impl Feed {
 
     pub(super) fn add_subscriber(&mut self) -> Subscription {
         self.is_overflowing = false;
-        self.send_item(FeedItem::Subscribe);
-        Subscription { _token: self.subscription_token.clone() }
+        let subscription = Subscription { _token: self.subscription_token.clone() };
+        self.send_item(FeedItem::Subscribe(subscription.clone()));
+        subscription
     }
 
     pub(super) fn has_subscribers(&self) -> bool {

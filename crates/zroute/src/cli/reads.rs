@@ -93,6 +93,9 @@ pub struct WatchArguments {
     /// Do not print the current rows first
     #[arg(long)]
     no_snapshot: bool,
+    /// Resume after the line of --json that had this cursor
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
 }
 
 /// Returns a parser that also lists the states in the help text and in completions.
@@ -196,7 +199,10 @@ pub(super) async fn print_instances(session: &mut Session, arguments: InstancesA
 }
 
 pub(super) async fn print_changes(session: &mut Session, arguments: WatchArguments) -> Result<Outcome, Error> {
-    let mut stream = session.client.watch_changes(arguments.app.as_deref(), !arguments.no_snapshot).await?;
+    let mut stream = match &arguments.after {
+        Some(cursor) => session.client.resume_watch(arguments.app.as_deref(), cursor).await?,
+        None => session.client.watch_changes(arguments.app.as_deref(), !arguments.no_snapshot).await?,
+    };
     let (mut freshness, mut has_uncommitted_lines) = ((false, false), false);
     while let Some(event) = stream.next().await? {
         match event {

@@ -25,3 +25,4 @@ mod storage;
 mod upgrade;
 mod watch;
 mod watch_consistency;
+mod watch_cursors;

@@ -84,9 +84,9 @@ async fn filtered_watch_sees_exactly_its_apps_changes() {
     let mut live_mirror = Mirror::open(&agent, None, false).await;
     assert!(matches!(mirror.read_event().await, WatchEvent::Upsert(row) if row.id == "a" && row.routable));
     for mirror in [&mut mirror, &mut live_mirror] {
-        assert_eq!(
-            mirror.read_event().await,
-            WatchEvent::Synced { regions: vec!["nrt".into()], stale: false, incomplete: false }
+        let event = mirror.read_event().await;
+        assert!(
+            matches!(event, WatchEvent::Synced { regions, stale: false, incomplete: false, .. } if regions == ["nrt"])
         );
     }
 

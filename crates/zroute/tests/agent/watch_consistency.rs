@@ -77,7 +77,7 @@ async fn watcher_is_stale_while_it_is_behind_and_fresh_once_it_has_caught_up() {
         }
         assert_eq!(row_count, ROW_COUNT);
         loop {
-            if let WatchEvent::Commit { elapsed_ms } = read_event(&mut stream, start_time).await {
+            if let WatchEvent::Commit { elapsed_ms, .. } = read_event(&mut stream, start_time).await {
                 assert!(Duration::from_millis(elapsed_ms) <= start_time.elapsed());
                 if Duration::from_millis(elapsed_ms) > STALE_TIMEOUT {
                     break;

@@ -2,28 +2,55 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, Weak, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::time::Instant;
 
+use tokio::sync::oneshot;
 use zroute_client::WatchEvent;
 use zroute_proto::{CapturedChanges, CapturedRow, NodeId, OmittedApps, RowChange};
 use zroute_table::Row;
 
 use super::queue::{Chunk, Content, WatchQueue};
+use super::replay::{Cursor, RESUME_TIMEOUT, ReplayBuffer};
 use super::top::ChangeCounts;
 use crate::agent::{
     FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, OwnerView, ProtocolHandle, ProtocolStopped, RowPage,
     Subscription, TableFreshness,
 };
 use crate::api::json::{encode_event_line, encode_member_line, write_delete_line, write_upsert_line};
-use crate::api::stream::CHUNK_BYTES;
+use crate::api::stream::{CHUNK_BYTES, MAX_CONCURRENT_STREAMS};
 
 /// The key of the watchers without a filter. No app has this name.
 const ALL_APPS: &str = "";
+/// Beyond this many filters, those without a watcher are dropped at once.
+const MAX_FILTERS: usize = 2 * MAX_CONCURRENT_STREAMS;
+
+/// A watcher that subscribes.
+pub(super) struct NewWatcher {
+    pub(super) app: Option<String>,
+    pub(super) queue: Weak<WatchQueue>,
+    /// Where it asks to resume.
+    pub(super) after: Option<Cursor>,
+    /// Gets the position of the subscription, and whether the queue has the lines since `after`.
+    pub(super) reply: oneshot::Sender<(Cursor, bool)>,
+}
+
+/// The watchers of one app, or of all. Its lines are encoded until [`RESUME_TIMEOUT`] after the last has left.
+struct Filter {
+    /// See [`Cursor::filter_id`].
+    id: u64,
+    queues: Vec<Weak<WatchQueue>>,
+    last_watched_time: Instant,
+    _subscription: Subscription,
+}
+
+fn lock_replay_buffer(buffer: &Mutex<ReplayBuffer>) -> MutexGuard<'_, ReplayBuffer> {
+    buffer.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// A consumer of the feed. Dropping the consumer ends the subscription.
 pub(super) enum Subscriber {
-    Watcher { app: Option<String>, queue: Weak<WatchQueue> },
+    Watcher(NewWatcher),
     Counter(Weak<Mutex<ChangeCounts>>),
 }
 
@@ -31,11 +58,16 @@ pub(super) enum Subscriber {
 pub(in crate::api) struct DispatcherHandle {
     new_subscribers: mpsc::Sender<Subscriber>,
     total_queued_bytes: Arc<AtomicUsize>,
+    replay_buffer: Arc<Mutex<ReplayBuffer>>,
 }
 
 impl DispatcherHandle {
     pub(super) fn create_queue(&self) -> WatchQueue {
         WatchQueue::new(self.total_queued_bytes.clone())
+    }
+
+    pub(super) fn retain_snapshot(&self, snapshot_id: u64, sequences: HashMap<NodeId, u64>) {
+        lock_replay_buffer(&self.replay_buffer).retain_snapshot(snapshot_id, sequences);
     }
 
     /// Adds `subscriber` to the feed. Also returns the regions and the freshness from which it receives changes.
@@ -47,7 +79,7 @@ impl DispatcherHandle {
         let new_subscribers = self.new_subscribers.clone();
         // The protocol thread does both steps, so subscribers have the order of their items in the feed.
         let subscribe = protocol.run_query(move |driver| {
-            let app = if let Subscriber::Watcher { app, .. } = &subscriber { app.clone() } else { None };
+            let app = if let Subscriber::Watcher(watcher) = &subscriber { watcher.app.clone() } else { None };
             let _ = new_subscribers.send(subscriber);
             driver.subscribe_to_changes(app.as_deref())
         });
@@ -57,9 +89,10 @@ impl DispatcherHandle {
 
 pub(crate) struct Dispatcher {
     new_subscribers: mpsc::Receiver<Subscriber>,
-    watchers_by_app: HashMap<String, Vec<Weak<WatchQueue>>>,
+    filters: HashMap<String, Filter>,
     counters: Vec<Weak<Mutex<ChangeCounts>>>,
     total_queued_bytes: Arc<AtomicUsize>,
+    replay_buffer: Arc<Mutex<ReplayBuffer>>,
     feed_bytes: Arc<AtomicUsize>,
     feed_sequence: u64,
     /// Lines of the current item that are not yet queued, by app.
@@ -73,7 +106,8 @@ impl Dispatcher {
         let ((sender, receiver), total_queued_bytes) = (mpsc::channel(), Arc::<AtomicUsize>::default());
         let dispatcher = Self {
             new_subscribers: receiver,
-            watchers_by_app: HashMap::new(),
+            filters: HashMap::new(),
+            replay_buffer: Arc::default(),
             counters: Vec::new(),
             total_queued_bytes: total_queued_bytes.clone(),
             feed_bytes: Arc::default(),
@@ -81,7 +115,8 @@ impl Dispatcher {
             pending_text: HashMap::new(),
             uncommitted_apps: Some(HashSet::new()),
         };
-        (dispatcher, DispatcherHandle { new_subscribers: sender, total_queued_bytes })
+        let replay_buffer = dispatcher.replay_buffer.clone();
+        (dispatcher, DispatcherHandle { new_subscribers: sender, total_queued_bytes, replay_buffer })
     }
 
     /// Runs until the protocol thread ends.
@@ -96,8 +131,8 @@ impl Dispatcher {
 
     fn handle_item(&mut self, item: FeedItem) {
         match item {
-            FeedItem::Subscribe => {
-                self.add_subscriber(self.new_subscribers.try_recv().expect("it was sent before its item"))
+            FeedItem::Subscribe(subscription) => {
+                self.add_subscriber(self.new_subscribers.try_recv().expect("it was sent before its item"), subscription)
             }
             FeedItem::Rows(owner, changes) => self.dispatch_changes(&owner, &changes),
             FeedItem::Page(page, omitted_apps) => self.dispatch_page(&page, &omitted_apps),
@@ -105,25 +140,52 @@ impl Dispatcher {
             FeedItem::Regions(order) => {
                 self.broadcast_content(None, encode_event_line(&WatchEvent::Regions { order }).into())
             }
-            FeedItem::Freshness { previous, current } => self.dispatch_freshness(previous.as_ref(), &current),
-            FeedItem::Heartbeat => self.broadcast_content(None, Content::Heartbeat),
+            FeedItem::Freshness { previous, current } => {
+                self.dispatch_freshness(previous.as_ref(), &current);
+                self.drop_expired_state();
+            }
+            FeedItem::Heartbeat => {
+                self.broadcast_content(None, Content::Heartbeat);
+                self.drop_expired_state();
+            }
             FeedItem::Commit(time) => self.dispatch_commit(time),
-            FeedItem::Overflow => self.iter_queues().for_each(|queue| queue.mark_lagged()),
+            FeedItem::Overflow => self.reset_filters(|_| true),
         }
     }
 
-    fn add_subscriber(&mut self, subscriber: Subscriber) {
+    fn drop_expired_state(&mut self) {
+        let (now, is_over_limit) = (Instant::now(), self.filters.len() >= MAX_FILTERS);
         self.counters.retain(|counter| counter.strong_count() > 0);
-        self.watchers_by_app.retain(|_, queues| {
-            queues.retain(|queue| queue.strong_count() > 0);
-            !queues.is_empty()
-        });
-        match subscriber {
-            Subscriber::Watcher { app, queue } => {
-                self.watchers_by_app.entry(app.unwrap_or(ALL_APPS.to_owned())).or_default().push(queue);
+        self.filters.retain(|_, filter| {
+            if !filter.queues.is_empty() {
+                filter.last_watched_time = now;
             }
-            Subscriber::Counter(counter) => self.counters.push(counter),
-        }
+            filter.queues.retain(|queue| queue.strong_count() > 0);
+            !filter.queues.is_empty() || (!is_over_limit && now < filter.last_watched_time + RESUME_TIMEOUT)
+        });
+        let mut buffer = lock_replay_buffer(&self.replay_buffer);
+        buffer.drop_entries(|_, _| self.filters.is_empty());
+        buffer.drop_expired_entries();
+    }
+
+    fn add_subscriber(&mut self, subscriber: Subscriber, subscription: Subscription) {
+        self.drop_expired_state();
+        let NewWatcher { app, queue, after, reply } = match subscriber {
+            Subscriber::Watcher(watcher) => watcher,
+            Subscriber::Counter(counter) => return self.counters.push(counter),
+        };
+        let filter = self.filters.entry(app.unwrap_or(ALL_APPS.to_owned())).or_insert_with(|| Filter {
+            id: rand::random(),
+            queues: Vec::new(),
+            last_watched_time: Instant::now(),
+            _subscription: subscription,
+        });
+        let after = after.filter(|after| after.filter_id == filter.id && after.feed_sequence < self.feed_sequence);
+        let chunks = after.and_then(|after| lock_replay_buffer(&self.replay_buffer).list_chunks(after));
+        queue.upgrade().inspect(|queue| chunks.iter().flatten().for_each(|chunk| queue.push_chunk(chunk)));
+        filter.queues.push(queue);
+        let start = Cursor { filter_id: filter.id, feed_sequence: self.feed_sequence, snapshot_id: 0 };
+        let _ = reply.send((start, chunks.is_some()));
     }
 
     fn dispatch_changes(&mut self, owner: &OwnerView, captured: &CapturedChanges) {
@@ -177,11 +239,11 @@ impl Dispatcher {
     }
 
     fn dispatch_freshness(&mut self, previous: Option<&TableFreshness>, current: &TableFreshness) {
-        for (key, queues) in &self.watchers_by_app {
+        for (key, Filter { queues, .. }) in &self.filters {
             let app = Some(key.as_str()).filter(|app| *app != ALL_APPS);
             let freshness = current.select_app(app);
             if previous.is_none_or(|previous| previous.select_app(app) != freshness) {
-                self.queue_content(None, Content::Freshness(freshness), queues);
+                self.queue_content(None, None, Content::Freshness(freshness), queues);
                 self.uncommitted_apps.iter_mut().for_each(|apps| _ = apps.insert(key.clone()));
             }
         }
@@ -190,10 +252,10 @@ impl Dispatcher {
     fn dispatch_commit(&mut self, time: Instant) {
         match self.uncommitted_apps.replace(HashSet::new()) {
             Some(apps) => {
-                let queues = apps.iter().filter_map(|app| self.watchers_by_app.get(app)).flatten();
-                self.queue_content(None, Content::Commit(time), queues);
+                let queues = apps.iter().filter_map(|app| self.filters.get(app)).flat_map(|filter| &filter.queues);
+                self.queue_content(None, None, Content::Commit(time), queues);
             }
-            None => self.queue_content(None, Content::Commit(time), self.watchers_by_app.values().flatten()),
+            None => self.queue_content(None, None, Content::Commit(time), self.iter_weak_queues()),
         }
     }
 
@@ -206,12 +268,15 @@ impl Dispatcher {
     /// Resets the watchers that would have received a row of `omitted_apps`. They subscribe again with new queues.
     fn reset_watchers(&mut self, omitted_apps: &OmittedApps) {
         if !omitted_apps.is_empty() {
-            let watchers = self.watchers_by_app.extract_if(|app, _| app == ALL_APPS || omitted_apps.contains(app));
-            watchers
-                .flat_map(|(_, queues)| queues)
-                .filter_map(|queue| queue.upgrade())
-                .for_each(|queue| queue.mark_lagged());
+            self.reset_filters(|app| app == ALL_APPS || omitted_apps.contains(app));
         }
+    }
+
+    /// Also ends the cursors of those filters.
+    fn reset_filters(&mut self, is_selected: impl Fn(&str) -> bool) {
+        let queues = self.filters.extract_if(|app, _| is_selected(app)).flat_map(|(_, filter)| filter.queues);
+        queues.filter_map(|queue| queue.upgrade()).for_each(|queue| queue.mark_lagged());
+        lock_replay_buffer(&self.replay_buffer).drop_entries(|_, _| self.filters.is_empty());
     }
 
     fn append_upsert(&mut self, owner: &OwnerView, row: &Row<'_>) {
@@ -221,7 +286,7 @@ impl Dispatcher {
     }
 
     fn append_line(&mut self, owner: NodeId, app: &str, write_line: impl Fn(&mut Vec<u8>)) {
-        if !self.watchers_by_app.get(app).is_some_and(|queues| queues.iter().any(|queue| queue.strong_count() > 0)) {
+        if !self.filters.contains_key(app) {
             return;
         }
         let (app, mut text) = self.pending_text.remove_entry(app).unwrap_or_else(|| (app.to_owned(), Vec::new()));
@@ -240,35 +305,43 @@ impl Dispatcher {
     }
 
     fn queue_text(&mut self, owner: NodeId, app: String, text: Vec<u8>) {
-        self.queue_content(Some(owner), text.into(), &self.watchers_by_app[&app]);
+        let filter = &self.filters[&app];
+        self.queue_content(Some(filter.id), Some(owner), text.into(), &filter.queues);
         if let Some(apps) = &mut self.uncommitted_apps {
             apps.insert(app);
         }
     }
 
     fn broadcast_content(&mut self, owner: Option<NodeId>, content: Content) {
-        self.queue_content(owner, content, self.watchers_by_app.values().flatten());
+        self.queue_content(None, owner, content, self.iter_weak_queues());
         self.uncommitted_apps = None;
     }
 
+    /// `filter_id` is that of `queues`, unless they have several. Only lines are kept for a resumption.
     fn queue_content<'a>(
         &self,
+        filter_id: Option<u64>,
         owner: Option<NodeId>,
         content: Content,
         queues: impl IntoIterator<Item = &'a Weak<WatchQueue>>,
     ) {
+        let is_retained = matches!(content, Content::Lines(_)) && !self.filters.is_empty();
         let chunk = Arc::new(Chunk::new(self.feed_sequence, owner, content, &self.total_queued_bytes));
         queues.into_iter().filter_map(Weak::upgrade).for_each(|queue| queue.push_chunk(&chunk));
+        if is_retained {
+            lock_replay_buffer(&self.replay_buffer).retain_lines(filter_id, chunk);
+        }
         self.enforce_total_limit();
     }
 
-    /// Resets the watchers that have been behind for longest, until their queues and the feed fit in the bound.
+    /// Drops retained lines, and then resets the watchers that have been behind for longest, until all and the feed fit in the bound.
     fn enforce_total_limit(&self) {
         let is_over_limit = || {
             self.total_queued_bytes.load(Ordering::Relaxed) + self.feed_bytes.load(Ordering::Relaxed)
                 > MAX_QUEUED_CHANGE_BYTES
         };
         if is_over_limit() {
+            lock_replay_buffer(&self.replay_buffer).drop_entries(|_, _| is_over_limit());
             let queues = self.iter_queues().filter_map(|queue| Some((queue.get_backlog_start_time()?, queue)));
             let mut queues: Vec<_> = queues.collect();
             queues.sort_unstable_by_key(|(start_time, _)| *start_time);
@@ -277,6 +350,10 @@ impl Dispatcher {
     }
 
     fn iter_queues(&self) -> impl Iterator<Item = Arc<WatchQueue>> {
-        self.watchers_by_app.values().flatten().filter_map(Weak::upgrade)
+        self.iter_weak_queues().filter_map(Weak::upgrade)
+    }
+
+    fn iter_weak_queues(&self) -> impl Iterator<Item = &Weak<WatchQueue>> {
+        self.filters.values().flat_map(|filter| &filter.queues)
     }
 }

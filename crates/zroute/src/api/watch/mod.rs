@@ -2,10 +2,11 @@
 //!
 //! A watcher subscribes to the change feed and then reads its snapshot, owner by owner. Each page carries its position
 //! in the feed, and the watcher skips the owner's changes up to that position. So it misses nothing and no version goes
-//! backward, although the snapshot is not of one instant.
+//! backward, although the snapshot is not of one instant. A watcher that resumes gets the retained lines in its place.
 
 mod dispatcher;
 mod queue;
+mod replay;
 pub(super) mod top;
 
 use std::sync::Arc;
@@ -21,10 +22,11 @@ use zroute_client::WatchEvent;
 
 pub(crate) use self::dispatcher::Dispatcher;
 pub(super) use self::dispatcher::DispatcherHandle;
-use self::dispatcher::Subscriber;
+use self::dispatcher::{NewWatcher, Subscriber};
 use self::queue::{StatusEncoder, WatchQueue};
+use self::replay::Cursor;
 use super::client_connection::ClientConnection;
-use super::error::{ApiError, ApiResult};
+use super::error::{ApiError, ApiResult, quote_value};
 use super::json::{encode_event_line, encode_member_line, write_upsert_line};
 use super::parameters::{Query, parse_optional_name};
 use super::scan::Scan;
@@ -42,6 +44,8 @@ pub(super) struct WatchParameters {
     app: Option<String>,
     /// Whether to start with the current rows. The default is true.
     snapshot: Option<bool>,
+    /// The `cursor` of an earlier watch of the same app on this agent. Only the changes since then precede `synced`.
+    after: Option<String>,
 }
 
 /// Streams the current rows and then every change.
@@ -54,17 +58,27 @@ pub(super) async fn watch_changes(
     Query(parameters): Query<WatchParameters>,
 ) -> ApiResult<Response> {
     let app = parse_optional_name("app", parameters.app)?;
+    let after = parameters.after.filter(|text| !text.is_empty()).as_deref().map(parse_cursor).transpose()?;
     api.agent.check_ready()?;
     let (sender, mut response) = StreamSender::create(&api, JSON_LINES)?;
     let watcher = Watcher { api, app, sender, request_time: client.get_arrival_time() };
     response.headers_mut().insert(REQUEST_TIME_HEADER, convert_to_monotonic_ms(watcher.request_time).into());
     tokio::spawn(async move {
         tokio::select! {
-            () = watcher.run(parameters.snapshot.unwrap_or(true)) => {}
+            () = watcher.run(parameters.snapshot.unwrap_or(true), after) => {}
             () = watcher.sender.wait_until_closed() => {}
         }
     });
     Ok(response)
+}
+
+fn parse_cursor(text: &str) -> ApiResult<Cursor> {
+    text.parse().map_err(|()| {
+        ApiError::invalid(format!(
+            "after {} is invalid: expected the cursor of a commit or synced line",
+            quote_value(text)
+        ))
+    })
 }
 
 /// Returns a time that is never later than `time`, so that no age is too low.
@@ -81,8 +95,8 @@ struct Watcher {
 }
 
 impl Watcher {
-    async fn run(&self, mut needs_snapshot: bool) {
-        while self.stream_changes(needs_snapshot).await == Err(StreamError::Lagged) {
+    async fn run(&self, mut needs_snapshot: bool, mut after: Option<Cursor>) {
+        while self.stream_changes(needs_snapshot, after.take()).await == Err(StreamError::Lagged) {
             self.api.agent.metrics.watch_resets.increment();
             self.sender.wait_until_writable().await;
             // After a timeout the line is still pending, and the new snapshot's first chunk waits for it.
@@ -93,18 +107,37 @@ impl Watcher {
         }
     }
 
-    async fn stream_changes(&self, needs_snapshot: bool) -> Result<(), StreamError> {
+    async fn stream_changes(&self, needs_snapshot: bool, after: Option<Cursor>) -> Result<(), StreamError> {
         let queue = Arc::new(self.api.dispatcher.create_queue());
-        let subscriber = Subscriber::Watcher { app: self.app.clone(), queue: Arc::downgrade(&queue) };
+        let (reply, start) = tokio::sync::oneshot::channel();
+        let subscriber =
+            Subscriber::Watcher(NewWatcher { app: self.app.clone(), queue: Arc::downgrade(&queue), after, reply });
         let subscribe = self.api.dispatcher.add_subscriber(&self.api.agent.protocol, subscriber);
         let (_subscription, regions, table_freshness) = subscribe.await.map_err(ApiError::from)?;
-        if needs_snapshot {
+        let (start, is_resumed) = start.await.map_err(|_| StreamError::Closed)?;
+        let mut snapshot_end = 0;
+        if is_resumed {
+            while let text = queue.take_replayed_text(start.feed_sequence)?
+                && !text.is_empty()
+            {
+                self.sender.send_chunk(text).await?;
+            }
+        } else if after.is_some() {
+            return Err(StreamError::Lagged);
+        } else if needs_snapshot {
             self.send_snapshot(&queue).await?;
+            let mut sequences = queue.get_snapshot_sequences()?;
+            sequences.retain(|_, sequence| *sequence > start.feed_sequence);
+            if let Some(&end) = sequences.values().max() {
+                snapshot_end = end;
+                self.api.dispatcher.retain_snapshot(start.feed_sequence, sequences);
+            }
         }
-        let mut status =
-            StatusEncoder { request_time: self.request_time, table_freshness, is_behind: queue.is_behind()? };
-        let Freshness { stale, incomplete } = status.get_freshness();
-        self.sender.send_chunk(encode_event_line(&WatchEvent::Synced { regions, stale, incomplete })).await?;
+        let (request_time, is_behind) = (self.request_time, queue.is_behind()?);
+        let mut status = StatusEncoder { request_time, table_freshness, is_behind, start, snapshot_end };
+        let (Freshness { stale, incomplete }, cursor) =
+            (status.get_freshness(), status.format_cursor(start.feed_sequence));
+        self.sender.send_chunk(encode_event_line(&WatchEvent::Synced { regions, stale, incomplete, cursor })).await?;
         loop {
             self.sender.send_chunk(queue.take_text(&mut status).await?).await?;
         }

@@ -12,6 +12,7 @@ use zroute_client::WatchEvent;
 use zroute_proto::NodeId;
 use zroute_table::STALE_TIMEOUT;
 
+use super::replay::Cursor;
 use crate::agent::Freshness;
 use crate::api::json::encode_event_line;
 use crate::api::stream::{CHUNK_BYTES, StreamError};
@@ -81,6 +82,19 @@ impl Chunk {
         let charge = Charge::new(content.count_text_bytes() + CHUNK_OVERHEAD_BYTES, total_bytes);
         Self { feed_sequence, owner, content, creation_time: Instant::now(), charge }
     }
+
+    pub(super) fn get_feed_sequence(&self) -> u64 {
+        self.feed_sequence
+    }
+
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.charge.byte_count
+    }
+
+    /// Returns whether a snapshot that has read each owner at its position in `sequences` includes the lines.
+    pub(super) fn is_in_snapshot(&self, sequences: &HashMap<NodeId, u64>) -> bool {
+        self.owner.and_then(|owner| sequences.get(&owner)).is_some_and(|&sequence| self.feed_sequence <= sequence)
+    }
 }
 
 /// Writes the lines that differ between the watchers of one app.
@@ -91,6 +105,10 @@ pub(super) struct StatusEncoder {
     pub(super) table_freshness: Freshness,
     /// The watcher has been told that its rows are stale because of its backlog.
     pub(super) is_behind: bool,
+    /// The position of the subscription.
+    pub(super) start: Cursor,
+    /// The last position at which the snapshot has read an owner.
+    pub(super) snapshot_end: u64,
 }
 
 impl StatusEncoder {
@@ -103,8 +121,15 @@ impl StatusEncoder {
         encode_event_line(&WatchEvent::Freshness { stale, incomplete })
     }
 
-    fn encode_commit(&self, time: Instant) -> Vec<u8> {
-        encode_event_line(&WatchEvent::Commit { elapsed_ms: (time - self.request_time).as_millis() as u64 })
+    /// The subscription's position also names the snapshot.
+    pub(super) fn format_cursor(&self, feed_sequence: u64) -> String {
+        let snapshot_id = if feed_sequence < self.snapshot_end { self.start.feed_sequence } else { 0 };
+        Cursor { feed_sequence, snapshot_id, ..self.start }.to_string()
+    }
+
+    fn encode_commit(&self, time: Instant, feed_sequence: u64) -> Vec<u8> {
+        let (elapsed_ms, cursor) = ((time - self.request_time).as_millis() as u64, self.format_cursor(feed_sequence));
+        encode_event_line(&WatchEvent::Commit { elapsed_ms, cursor })
     }
 }
 
@@ -140,6 +165,14 @@ impl Backlog {
         self.chunks.front().is_some_and(|chunk| chunk.creation_time.elapsed() >= STALE_TIMEOUT)
     }
 
+    /// Removes the next chunk if it is before `end_sequence`, and fits after a text of `text_length` bytes.
+    fn pop_chunk(&mut self, text_length: usize, end_sequence: u64) -> Option<Arc<Chunk>> {
+        let fits = |chunk: &Chunk| text_length == 0 || text_length + chunk.content.count_text_bytes() <= CHUNK_BYTES;
+        let chunk = self.chunks.pop_front_if(|chunk| chunk.feed_sequence < end_sequence && fits(chunk))?;
+        self.chunk_bytes -= chunk.charge.byte_count;
+        Some(chunk)
+    }
+
     /// Removes chunks until the next one would make the text longer than [`CHUNK_BYTES`].
     fn take_text(&mut self, status: &mut StatusEncoder) -> Vec<u8> {
         let (mut text, mut last_commit) = (Vec::new(), None);
@@ -147,17 +180,12 @@ impl Backlog {
         if !self.chunks.is_empty() && std::mem::replace(&mut status.is_behind, self.is_behind()) != status.is_behind {
             text = status.encode_freshness();
         }
-        while let Some(chunk) = self
-            .chunks
-            .pop_front_if(|chunk| text.is_empty() || text.len() + chunk.content.count_text_bytes() <= CHUNK_BYTES)
-        {
-            self.chunk_bytes -= chunk.charge.byte_count;
+        while let Some(chunk) = self.pop_chunk(text.len(), u64::MAX) {
             if chunk.feed_sequence > self.last_snapshot_sequence {
                 self.snapshot_sequences = HashMap::new();
             }
-            let snapshot_sequence = chunk.owner.and_then(|owner| self.snapshot_sequences.get(&owner));
             match &chunk.content {
-                _ if snapshot_sequence.is_some_and(|&sequence| chunk.feed_sequence <= sequence) => {}
+                _ if chunk.is_in_snapshot(&self.snapshot_sequences) => {}
                 Content::Lines(lines) => text.extend_from_slice(lines),
                 Content::Freshness(freshness) => {
                     status.table_freshness = *freshness;
@@ -165,12 +193,12 @@ impl Backlog {
                 }
                 Content::Heartbeat if status.is_behind => text.extend(status.encode_freshness()),
                 Content::Heartbeat => text.extend(encode_event_line(&WatchEvent::Heartbeat)),
-                Content::Commit(time) => last_commit = Some((text.len(), *time)),
+                Content::Commit(time) => last_commit = Some((text.len(), *time, chunk.feed_sequence)),
             }
         }
         // The last commit stands for the others, so a watcher with a backlog gets few additional lines.
-        if let Some((offset, time)) = last_commit {
-            text.splice(offset..offset, status.encode_commit(time));
+        if let Some((offset, time, feed_sequence)) = last_commit {
+            text.splice(offset..offset, status.encode_commit(time, feed_sequence));
         }
         if self.chunks.is_empty() {
             self.chunks.shrink_to(RETAINED_SLOT_COUNT);
@@ -222,6 +250,24 @@ impl WatchQueue {
         self.update_backlog(|backlog| {
             backlog.snapshot_sequences.extend(owners.map(|owner| (owner, feed_sequence)));
             backlog.last_snapshot_sequence = feed_sequence;
+        })
+    }
+
+    /// Returns the position at which the snapshot has read each owner.
+    pub(super) fn get_snapshot_sequences(&self) -> Result<HashMap<NodeId, u64>, StreamError> {
+        self.update_backlog(|backlog| backlog.snapshot_sequences.clone())
+    }
+
+    /// Returns some of the lines from before the subscription at `start_sequence`, or none after the last.
+    pub(super) fn take_replayed_text(&self, start_sequence: u64) -> Result<Vec<u8>, StreamError> {
+        self.update_backlog(|backlog| {
+            let mut text = Vec::new();
+            while let Some(chunk) = backlog.pop_chunk(text.len(), start_sequence) {
+                if let Content::Lines(lines) = &chunk.content {
+                    text.extend_from_slice(lines);
+                }
+            }
+            text
         })
     }
 
