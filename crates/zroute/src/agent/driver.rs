@@ -210,7 +210,7 @@ impl Driver {
         self.publish_commit();
         if self.agent.is_published() {
             self.member_log.log_changes(now, &self.node, self.agent.get_node_name());
-            self.route_count_log.log_sudden_fall(now, self.node.table());
+            self.route_count_log.log_sudden_fall(now, &mut self.node);
         }
         if now >= self.next_history_budget_time {
             self.next_history_budget_time = now + HISTORY_BUDGET_INTERVAL;

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use zroute_proto::{ChangeRecorder, Node, NodeId};
+use zroute_proto::{ChangeRecorder, HistoryEntries, HistoryEntry, Node, NodeId};
 
 use super::own_history::{FrameSnapshot, OwnHistory, RowState};
 use super::{DataDirectory, Driver};
@@ -19,6 +20,9 @@ pub(crate) struct HistorySnapshot {
     pub(crate) members: HashMap<NodeId, (String, String)>,
 }
 
+/// Bounds the work of [`find_main_remover`] to the default size of the history.
+const MAX_SEARCHED_BLOCKS: usize = 64;
+
 fn get_recorder(node: &mut Node) -> &mut ChangeRecorder {
     node.get_recorder_mut().expect("the start has enabled the history")
 }
@@ -33,6 +37,25 @@ pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node
         [settings.history_disk_mib, settings.history_memory_mib].map(|size| usize::from(size) << 20);
     node.enable_history(disk_bytes / 2, memory_bytes);
     OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms())
+}
+
+/// Returns the actor that has ended the most routes of other owners within `max_age`, net of those it has added.
+pub(super) fn find_main_remover(node: &mut Node, max_age: Duration) -> Option<(String, i64)> {
+    let recorder = get_recorder(node);
+    let (blocks, min_time_ms) =
+        (recorder.share_other_records(), recorder.get_time_ms().saturating_sub(max_age.as_millis() as u64));
+    let mut ended_counts = HashMap::<&str, i64>::new();
+    for entry in blocks.iter().rev().take(MAX_SEARCHED_BLOCKS).flat_map(|block| HistoryEntries::new(block)) {
+        if let HistoryEntry::Change(change) = entry
+            && let Some(actor) = change.actor.filter(|_| change.time_ms >= min_time_ms)
+        {
+            let [before, after] =
+                [change.before, change.after].map(|row| i64::from(row.is_some_and(|row| row.is_serving())));
+            *ended_counts.entry(actor).or_default() += before - after;
+        }
+    }
+    let (actor, count) = ended_counts.into_iter().filter(|(_, count)| *count > 0).max_by_key(|(_, count)| *count)?;
+    Some((actor.to_owned(), count))
 }
 
 impl Driver {

@@ -4,8 +4,9 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use zroute_proto::Time;
+use zroute_proto::{Node, Time};
 
+use super::history::find_main_remover;
 use super::{Agent, Driver, ProtocolStopped, Sample};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,14 +26,23 @@ pub(super) struct RouteCountLog {
 }
 
 impl RouteCountLog {
-    pub(super) fn log_sudden_fall(&mut self, now: Time, table: &zroute_table::Writer) {
+    pub(super) fn log_sudden_fall(&mut self, now: Time, node: &mut Node) {
         if now < self.next_sample_time {
             return;
         }
         self.next_sample_time = now + SAMPLE_INTERVAL;
-        let routable_rows = table.count_routable_rows();
+        let routable_rows = node.table().count_routable_rows();
         if let Some(previous_routable_rows) = self.add_sample(routable_rows) {
-            tracing::warn!(routable_rows, previous_routable_rows, "the number of routable rows has fallen suddenly");
+            // A busy fleet overwrites the history before an operator reads it.
+            let (actor, actor_ended_routes) =
+                find_main_remover(node, SAMPLE_INTERVAL * WINDOW_SAMPLE_COUNT as u32).unzip();
+            tracing::warn!(
+                routable_rows,
+                previous_routable_rows,
+                actor,
+                actor_ended_routes,
+                "the number of routable rows has fallen suddenly"
+            );
         }
     }
 

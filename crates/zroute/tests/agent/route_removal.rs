@@ -87,4 +87,12 @@ async fn metrics_count_routes_and_the_apps_that_lack_one() {
     wait_for_counts([1.0, 2.0]).await;
     let line = "fallen suddenly routable_rows=1 previous_routable_rows=42";
     wait_until("the fall is logged", async || replica.read_log().contains(line)).await;
+
+    owner.client.set_drained(false).await.unwrap();
+    wait_for_counts([42.0, 1.0]).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    owner.client.clone().with_actor(Some("deploy/v1")).delete_instance("d").await.unwrap();
+    owner.client.clone().with_actor(Some("deploy/v2")).replace_instances(&[]).await.unwrap();
+    let fields = r#"actor="deploy/v2" actor_ended_routes=40"#;
+    wait_until("the actor is logged", async || replica.read_log().contains(fields)).await;
 }
