@@ -113,8 +113,13 @@ async fn replica_marks_what_it_has_missed_or_overwritten() {
     let lines = list_history(&replica, json!({})).await;
     // An entry has about 33 bytes.
     assert!(lines[0] == "gap" && (28_000..32_768).contains(&lines.len()), "{} lines", lines.len());
-    assert_eq!(list_history(&replica, json!({"id": "a"})).await, ["gap"]);
     assert_eq!(list_history(&owner, json!({"app": "bulk"})).await.len(), 60_000);
+    let mut weights = 2..;
+    wait_until("further changes have overwritten the first", async || {
+        owner.client.commit_transaction(&create_upserts(1000, "bulk", weights.next().unwrap())).await.unwrap();
+        list_history(&replica, json!({"id": "a"})).await == ["gap"]
+    })
+    .await;
 }
 
 #[tokio::test]
