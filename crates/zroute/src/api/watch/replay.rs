@@ -12,8 +12,8 @@ use super::queue::Chunk;
 
 /// How long lines are kept, and still encoded after their last watcher has left.
 pub(super) const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
-/// About 20 s of an unfiltered watch at 2,000 changes a second.
-const MAX_RETAINED_BYTES: usize = 16 << 20;
+/// About 10 s of an unfiltered watch at 2,000 changes a second.
+const MAX_RETAINED_BYTES: usize = 8 << 20;
 
 /// A position in the lines of one filter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
