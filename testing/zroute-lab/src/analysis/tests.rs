@@ -259,7 +259,8 @@ fn p6_fails_when_a_node_routes_to_an_instance_that_it_saw_stop() {
         };
         let row = dataset.ordinary_rows.clone().find(is_stopped_second).unwrap();
         let mut checker = AnswerChecker::new(dataset.clone(), vec![dataset.get_owner(row)]);
-        checker.observe_row(0, dataset.build_address(row, 2), 20);
+        let (address, state) = (dataset.build_address(row, 2), zroute_client::State::Stopped);
+        checker.observe_row(0, crate::run::answers::ListedRow { address, state, version: 20 });
         checker.check_listed_route(&build_route(dataset, row, 1, 10));
         history.lookups.answers = checker.log;
     });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zroute_client::State;
 
 use crate::history::AnswerLog;
-use crate::workload::dataset::{App, Dataset};
+use crate::workload::dataset::{App, Dataset, STOPPED_WEIGHT};
 
 /// Set beside a version that made its row unroutable. Versions are below 2^53.
 const STOPPED_FLAG: u64 = 1 << 63;
@@ -19,6 +19,14 @@ pub(crate) struct Answer<'a> {
     pub(crate) region: &'a str,
     pub(crate) address: SocketAddr,
     pub(crate) weight: u16,
+    pub(crate) version: u64,
+}
+
+/// The fields of a row that a node has listed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ListedRow {
+    pub(crate) address: SocketAddr,
+    pub(crate) state: State,
     pub(crate) version: u64,
 }
 
@@ -85,11 +93,14 @@ impl AnswerChecker {
         }
     }
 
-    /// Notes that the node listed the row at `address` with `version`, and returns the row's index. Answers to later
-    /// lookups must not be older.
-    pub(crate) fn observe_row(&mut self, table: usize, address: SocketAddr, version: u64) -> Option<u32> {
-        let (row, generation) = self.dataset.decode_address(address)?;
-        let is_stopped = self.dataset.get_state(row, generation) != Some(State::Running);
+    /// Notes that the node has listed a row, and returns the row's index. Answers to later lookups must not be older.
+    pub(crate) fn observe_row(
+        &mut self,
+        table: usize,
+        ListedRow { address, state, version }: ListedRow,
+    ) -> Option<u32> {
+        let (row, _) = self.dataset.decode_address(address)?;
+        let is_stopped = state != State::Running;
         let seen = &mut self.seen_versions[row as usize * self.nodes.len() + table];
         if version > *seen & !STOPPED_FLAG {
             *seen = if is_stopped { version | STOPPED_FLAG } else { version };
@@ -100,15 +111,16 @@ impl AnswerChecker {
 
     fn check_route(&mut self, table: usize, app: &App, answer: Answer<'_>) {
         let (dataset, name) = (&self.dataset, &self.dataset.node_names[self.nodes[table]]);
+        let has_stop_mark = |row| answer.weight == STOPPED_WEIGHT && dataset.marks_stops(row);
         let is_intact = |&(row, generation): &(u32, u32)| {
             let owner = dataset.get_owner(row);
             app.rows.contains(&row)
                 && answer.id.as_bytes() == dataset.format_id(row, generation)
-                && answer.weight == dataset.get_weight(row, generation)
+                && (answer.weight == dataset.get_running_weight(row, generation) || has_stop_mark(row))
                 && answer.node == dataset.node_names[owner]
                 && answer.region == dataset.region_names[dataset.node_regions[owner]]
         };
-        let Some((row, generation)) = dataset.decode_address(answer.address).filter(is_intact) else {
+        let Some((row, _)) = dataset.decode_address(answer.address).filter(is_intact) else {
             return self
                 .log
                 .corrupt
@@ -116,9 +128,7 @@ impl AnswerChecker {
         };
         let seen = &mut self.seen_versions[row as usize * self.nodes.len() + table];
         let (seen_version, has_seen_stop) = (*seen & !STOPPED_FLAG, *seen & STOPPED_FLAG != 0);
-        if dataset.get_state(row, generation) != Some(State::Running)
-            || (has_seen_stop && answer.version <= seen_version)
-        {
+        if has_stop_mark(row) || (has_seen_stop && answer.version <= seen_version) {
             self.log.stopped_routes.record(|| format!("{name} routed to the stopped instance {answer:?}"));
         }
         // A start can overtake the delete of the previous id, and the versions of two ids have no order.
@@ -169,7 +179,11 @@ mod tests {
     #[test]
     fn a_route_to_a_row_that_is_not_running_violates_p6() {
         let dataset = create_dataset();
-        let row = dataset.ordinary_rows.clone().find(|&row| dataset.get_state(row, 1) == Some(State::Stopped)).unwrap();
+        let row = dataset
+            .ordinary_rows
+            .clone()
+            .find(|&row| dataset.marks_stops(row) && dataset.get_state(row, 1) == Some(State::Stopped))
+            .unwrap();
         let mut checker = AnswerChecker::new(dataset.clone(), vec![0]);
         checker.check_listed_route(&build_route(&dataset, row, 1, 10));
         assert_eq!(checker.log.stopped_routes.count, 1);

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::hint::black_box;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
@@ -15,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use zroute_table::{LookupError, Reader, Route};
 
-use super::answers::{Answer, AnswerChecker, LookupFailure};
+use super::answers::{Answer, AnswerChecker, ListedRow, LookupFailure};
 use super::thread_clock::ThreadClock;
 use super::{RunOptions, Share, spawn_thread};
 use crate::arrivals::Arrivals;
@@ -37,8 +36,6 @@ const MAX_LATENESS: Duration = Duration::from_secs(1);
 const WATCHED_STOP_COUNT: usize = 64;
 const ROW_QUEUE_LENGTH: usize = 16;
 
-/// The address and version of a row that a node has listed.
-pub(super) type ListedRow = (SocketAddr, u64);
 type PickResult = Result<Option<Route>, LookupError<Option<Route>>>;
 
 /// A poll that returned a new sampled version of a probe row.
@@ -271,7 +268,7 @@ impl Table {
     /// Looks up the app of a stop that the node has just been seen to have, or else of an earlier one.
     fn check_stops(&mut self, share: &Share, checker: &mut AnswerChecker, index: usize, tick: usize) {
         let listed_row = self.listed_rows.try_recv().ok();
-        let row = listed_row.and_then(|(address, version)| checker.observe_row(index, address, version));
+        let row = listed_row.and_then(|row| checker.observe_row(index, row));
         if let Some(row) = row {
             self.watched_stops.truncate(WATCHED_STOP_COUNT - 1);
             self.watched_stops.push_front(share.dataset.find_app(row).clone());

@@ -11,7 +11,7 @@ use zroute_client::InstanceFilter;
 use zroute_fleet::Agent;
 
 use super::Share;
-use super::lookups::ListedRow;
+use super::answers::ListedRow;
 use crate::history::{DigestRecord, History, TableAudit};
 use crate::time::{Clock, MILLISECOND, Micros};
 use crate::workload::dataset::{Dataset, mix_bits};
@@ -138,7 +138,9 @@ pub(super) fn start_stop_observer(share: &Arc<Share>, row_senders: Vec<SyncSende
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(random % MAX_STOP_READ_DELAY_MS)).await;
                 let instance = client.list_instances(&filter).await.ok()?.collect().await.ok()?.pop()?;
-                row_sender.try_send((instance.address, instance.version)).ok()
+                row_sender
+                    .try_send(ListedRow { address: instance.address, state: instance.state, version: instance.version })
+                    .ok()
             });
             tokio::time::sleep(STOP_INTERVAL).await;
         }

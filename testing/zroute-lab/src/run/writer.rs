@@ -228,8 +228,10 @@ impl Writer {
         let mut build_body = || {
             encode_changes(changes.iter().map(|pending| {
                 let (row, generation) = &mut self.model.rows[pending.index];
-                *generation =
-                    (*generation + 1..).find(|&next| is_accepted(dataset.get_state(*row, next))).expect("states recur");
+                let is_next = |&next: &u32| {
+                    is_accepted(dataset.get_state(*row, next)) && !dataset.has_same_content(*row, [*generation, next])
+                };
+                *generation = (*generation + 1..).find(is_next).expect("states recur");
                 let change = dataset.build_change(*row, *generation);
                 if let Some(window) = window.filter(|&window| self.counted_rows.insert((window, *row))) {
                     self.log.windows[window].changed_bytes[dataset.node_regions[owner]] += measure_change(&change);

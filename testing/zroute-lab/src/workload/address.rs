@@ -14,7 +14,7 @@ pub struct AddressFields {
     pub group: u32,
     /// The row's index.
     pub row: u32,
-    /// The number of the write.
+    /// The number of the write that gave the row this address.
     pub generation: u32,
 }
 

@@ -1,7 +1,10 @@
 //! Self-describing rows.
 //!
-//! A row's content is a pure function of its index and its generation (a count of its writes), and its address carries
-//! both. So any host can check any answer without knowing what the owner's host has written.
+//! A row's content is a pure function of its index and its generation (a count of its writes). Its address carries the
+//! index and the generation that created the instance. So any host can check any answer without knowing what the owner's
+//! host has written.
+//!
+//! As with an orchestrator, an instance keeps its address until it is deleted, and a change of its state keeps its metadata.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -61,6 +64,8 @@ const NAME_WORDS: [&str; 32] = [
     "web",
     "worker",
 ];
+/// The weight of a row that [`Dataset::marks_stops`], while it is not running.
+pub(crate) const STOPPED_WEIGHT: u16 = 1;
 /// An address holds its row's index times the first of these. Their product is 1 modulo 2^32.
 const ROW_MULTIPLIERS: (u32, u32) = (0x9e37_79b1, 0x0e8b_2f51);
 
@@ -212,8 +217,42 @@ impl Dataset {
         }
     }
 
-    pub(crate) fn get_weight(&self, row: u32, generation: u32) -> u16 {
-        50 * (1 + (self.hash_row(row, generation) >> 62) as u16)
+    /// Returns the generation that created the instance which `row` has in `generation`.
+    fn find_creation(&self, row: u32, generation: u32) -> u32 {
+        if self.is_stable(row) {
+            return 1;
+        }
+        (1..=generation).rfind(|&first| self.get_state(row, first - 1).is_none()).unwrap_or(0)
+    }
+
+    /// Returns the last generation up to `generation` that has written new metadata: one that changed no state.
+    fn find_release(&self, row: u32, generation: u32) -> u32 {
+        let is_release = |&release: &u32| {
+            self.get_state(row, release - 1).is_none_or(|previous| Some(previous) == self.get_state(row, release))
+        };
+        (1..=generation).rfind(is_release).unwrap_or(0)
+    }
+
+    /// Returns the generations in which `row` has the metadata of `release`.
+    pub(crate) fn iter_release(&self, row: u32, release: u32) -> impl Iterator<Item = u32> {
+        (release..u32::MAX).take_while(move |&generation| self.find_release(row, generation) == release)
+    }
+
+    /// Returns whether `row` is equal in two generations.
+    pub(crate) fn has_same_content(&self, row: u32, generations: [u32; 2]) -> bool {
+        let [first, second] =
+            generations.map(|generation| self.get_state(row, generation).zip(Some(self.find_release(row, generation))));
+        first == second
+    }
+
+    /// Whether a route to `row` shows by itself that the row is not running. A route has no state.
+    pub(crate) fn marks_stops(&self, row: u32) -> bool {
+        self.hash_row(row, 0) % 4 == 1
+    }
+
+    /// Returns the weight of a running instance of `row` that was created in `creation`.
+    pub(crate) fn get_running_weight(&self, row: u32, creation: u32) -> u16 {
+        50 * (1 + (self.hash_row(row, creation) >> 62) as u16)
     }
 
     pub(crate) fn format_id(&self, row: u32, generation: u32) -> [u8; ID_LENGTH] {
@@ -228,12 +267,12 @@ impl Dataset {
     }
 
     pub(crate) fn build_address(&self, row: u32, generation: u32) -> SocketAddr {
-        let group = (self.hash_row(row, 0) >> 32) as u32;
+        let (group, generation) = ((self.hash_row(row, 0) >> 32) as u32, self.find_creation(row, generation));
         let row = if self.has_short_rows { row } else { row.wrapping_mul(ROW_MULTIPLIERS.0) };
         AddressFields { kind: 0, group, row, generation }.encode_address().into()
     }
 
-    /// Returns the row and generation that `address` belongs to, if any.
+    /// Returns the row that `address` belongs to, if any, and the generation that created its instance.
     pub(crate) fn decode_address(&self, address: SocketAddr) -> Option<(u32, u32)> {
         self.split_address(address).filter(|&(row, generation)| self.build_address(row, generation) == address)
     }
@@ -249,18 +288,22 @@ impl Dataset {
     pub(crate) fn build_change(&self, row: u32, generation: u32) -> Change {
         let id = String::from_utf8_lossy(&self.format_id(row, generation)).into_owned();
         let Some(state) = self.get_state(row, generation) else { return Change::Delete { id } };
-        let app = self.find_app(row);
-        let mut metadata = BTreeMap::from([("release".to_owned(), format!("v{generation}"))]);
+        let (app, release) = (self.find_app(row), self.find_release(row, generation));
+        let weight = match state != State::Running && self.marks_stops(row) {
+            true => STOPPED_WEIGHT,
+            false => self.get_running_weight(row, self.find_creation(row, generation)),
+        };
+        let mut metadata = BTreeMap::from([("release".to_owned(), format!("v{release}"))]);
         // Half of the apps name their image, which the instances of one release share.
         if !self.has_short_rows && self.hash_row(app.rows.start, 0) >> 8 & 1 == 1 {
-            metadata.insert("image".to_owned(), format!("{:012x}", self.hash_row(app.rows.start, generation) >> 16));
+            metadata.insert("image".to_owned(), format!("{:012x}", self.hash_row(app.rows.start, release) >> 16));
         }
         Change::Upsert(Row {
             id,
             app: app.get_name().to_owned(),
             address: self.build_address(row, generation),
             state,
-            weight: self.get_weight(row, generation),
+            weight,
             hosts: Vec::new(),
             ports: Default::default(),
             ttl_seconds: None,
@@ -289,8 +332,25 @@ mod tests {
         let dataset = Dataset::generate(&Experiment::create_for_test(&["bulk-owner"]));
         assert_eq!(dataset.get_row_count(), 5000);
         assert_eq!((0..5000).map(|row| dataset.format_id(row, 1)).collect::<HashSet<_>>().len(), 5000);
-        assert_eq!(dataset.decode_address(dataset.build_address(77, 9)), Some((77, 9)));
+        assert_eq!(dataset.decode_address(dataset.build_address(77, 1)), Some((77, 1)));
         assert_eq!(dataset.decode_address("[fdaa::1]:8080".parse().unwrap()), None);
+    }
+
+    #[test]
+    fn each_write_changes_the_state_or_the_metadata_and_keeps_the_address() {
+        let dataset = Dataset::generate(&Experiment::create_for_test(&["steady"]));
+        let mut state_change_count = 0;
+        for (row, generation) in (0..200).flat_map(|row| (1..20).map(move |generation| (row, generation))) {
+            assert!(!dataset.has_same_content(row, [generation, generation + 1]));
+            if let [Change::Upsert(old), Change::Upsert(new)] =
+                [generation, generation + 1].map(|generation| dataset.build_change(row, generation))
+            {
+                assert_eq!(old.address, new.address);
+                assert_eq!(old.state == new.state, old.metadata != new.metadata);
+                state_change_count += usize::from(old.state != new.state);
+            }
+        }
+        assert!(state_change_count > 1000, "{state_change_count}");
     }
 
     #[test]

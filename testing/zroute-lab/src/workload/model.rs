@@ -32,13 +32,18 @@ impl<'a> TableAuditor<'a> {
         let dataset = self.dataset;
         self.audit.row_count += 1;
         self.audit.canary_count += u64::from(listed.app == CANARY_APP);
-        let is_intact = |&(row, generation): &(u32, u32)| {
+        let find_generation = |(row, _): (u32, u32)| {
             let owner = dataset.get_owner(row);
-            listed.node == dataset.node_names[owner]
-                && listed.region == dataset.region_names[dataset.node_regions[owner]]
-                && dataset.build_change(row, generation) == Change::Upsert(listed.clone().into())
+            let release = listed.metadata.get("release")?.strip_prefix('v')?.parse().ok()?;
+            let change = Change::Upsert(listed.clone().into());
+            let generation = dataset
+                .iter_release(row, release)
+                .find(|&generation| dataset.build_change(row, generation) == change)?;
+            (listed.node == dataset.node_names[owner]
+                && listed.region == dataset.region_names[dataset.node_regions[owner]])
+                .then_some((row, generation))
         };
-        match dataset.decode_address(listed.address).filter(is_intact) {
+        match dataset.decode_address(listed.address).and_then(find_generation) {
             Some((row, generation)) if self.generations.insert(row, generation).is_none() => {
                 let hash = mix_bits(mix_bits(u64::from(row) << 32 | u64::from(generation)) ^ listed.version);
                 self.audit.content_hash = self.audit.content_hash.wrapping_add(hash);
@@ -50,9 +55,8 @@ impl<'a> TableAuditor<'a> {
     /// Checks that the listed rows of the owners in `models` are exactly their last writes.
     pub(crate) fn finish<'m>(mut self, models: impl IntoIterator<Item = &'m OwnerModel>) -> TableAudit {
         for &(row, generation) in models.into_iter().flat_map(|model| &model.rows) {
-            let expected = self.dataset.get_state(row, generation).map(|_| generation);
             let actual = self.generations.get(&row).copied();
-            if actual != expected {
+            if !self.dataset.has_same_content(row, [actual.unwrap_or(0), generation]) {
                 self.audit.mismatches.record(|| {
                     let (owner, change) = (self.dataset.get_owner(row), self.dataset.build_change(row, generation));
                     let owner = &self.dataset.node_names[owner];
