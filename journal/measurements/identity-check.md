@@ -3,7 +3,7 @@
 A model that wrote none of the protocol wrote [`tests/soak/identity`](../../tests/soak/identity/README.md), whose README lists the promises and the exemptions.
 It also read the protocol's README and parts of its code, to choose scenarios. All runs had 7 agents of the dev profile on one 32-core machine, at a load of 50 to 110.
 
-## The last run
+## The first complete run
 
 `tests/soak/identity/run DIRECTORY 6 51 61 62 63 64`, on the commit "Pass on other owners' changes before a fenced process exits". That precedes the stop count.
 Seeds 51 and 63 started on 0.3.0. **It exited with 1: one violation, K603.** The checker reported all 12 planted wrong answers.
@@ -36,13 +36,13 @@ It drew no `zroute leave` and no reboot inside a cut. Earlier builds had 12 and 
 | K600 | 64 ordinary deletes after a clean heal made conflicts of healthy rows | A scenario | Fixed |
 | K601 | An earlier write from a late holder replaced a later one's check, lease and metadata | A scenario. The check cannot see it, since each content has its own address | Fixed |
 | K602 | A nearly full disk used up all 8,192 writers, at 12 a second, and stops were then refused | A scenario | Fixed |
-| K603 | A health verdict counts as a write against another history's lost deletes | The last run | Open |
+| K603 | A health verdict counts as a write against another history's lost deletes | That run | Open |
 
 Four runs before K600's fix had healthy rows that lost their routes an episode or more after a heal. They match K600, but were not traced. None did after the fix.
 
 ## Other scenarios
 
-These ran once each, on builds before the last, and held.
+These ran once each, on builds before that run, and held.
 
 - A virtual machine that is reverted with its memory (`reverted_guest_writes.py`): a stop, delete, drain or start before the revert and another write after it, also with `--more-writes`.
   In one run, before the transport detected reverts, the guest's own answers were still stale after 20 s.
@@ -53,7 +53,7 @@ These ran once each, on builds before the last, and held.
 
 | What it reported or missed | Cause |
 | --- | --- |
-| It missed planted lost writes | It counted the hosts' creation and later episodes' disk losses against durability. P1 was weaker in all runs before the last |
+| It missed planted lost writes | It counted the hosts' creation and later episodes' disk losses against durability. P1 was weaker in all earlier runs |
 | It missed a planted route to a stopped row | It did not require a running write |
 | A lookup behind a complete wait | The observer had been replaced, and its namesake had confirmed |
 | A route after a shown stop | The stop's own history had written the row again, which left the other history's row without a conflict |
@@ -62,3 +62,41 @@ These ran once each, on builds before the last, and held.
 | A conflict of two running rows of different boots | Probably a delete that its history had overwritten, which is documented. The record was not kept |
 
 The listed version of a conflict can rise without a line in a watch, so the two can differ. Neither decreases.
+
+## After unverified rows
+
+Another model that wrote none of the product added the rule on unverified rows and its exemption, from the documents. Half of the plain rows now have hosts and a named port,
+and some are `suspended`. The machine's load was 35 to 85. All runs are listed.
+
+| Seed | Build | Episodes | Shown rows | Checks of unverified rows | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 71 | e89cbb2e, release | 6 | 231,945 | 0 | 0 |
+| 72, from 0.3.0 | The same | 6 | 185,756 | 132 | 0 |
+| 73 | e89cbb2e with K801's fix, dev | 8 | 376,986 | 0 | 0 |
+| 74 | The same | 5 | 268,063 | 693 | 0 |
+| 75, from 0.3.0 | The same | 5 | 213,628 | 418 | **1, K603** |
+| 76, only `lose_disk_with_late_holder` | The same | 4 | 171,139 | 355 | 0 |
+
+In seed 75 the row `check-toggled` became a conflict without a client's write. Its owner lost a verdict with its disk, and deleted over 64 rows before the holder returned, which is
+K603's trigger. It had also made a verdict on the unverified row, which it does only since K801's fix. Whether that contributed was not tested.
+The checker reported all 13 planted wrong answers in seeds 71 and 73.
+
+### Scenarios
+
+These ran once each on real agents, on e89cbb2e or a build of a few commits before it.
+
+| Scenario | Result |
+| --- | --- |
+| Leases and checks of rows that wait for a dead member | **Wrong routes, [K801](../bugs/leases/k801-unverified-rows-are-not-monitored.md).** Its script fails before the fix, and held in 12 of 12 runs after it |
+| A clock that is a day behind, and two late holders | **A route to a stopped instance, [K800](../bugs/recovery/k800-threshold-below-lost-versions.md),** in 3 of 3 runs. It holds with a correct clock |
+| A snapshot of a disk beside one lagging peer, in a minority | **A route to a stopped instance, K13,** in 2 of 2 runs. 0.3.0 gave only stale answers for 25 s, and a copied disk holds |
+| The only holder of a lost stop reboots before it answers | The stopped instance is routed, which is K27 |
+| A lost suspension, delete, move of a host, change of a port or drain; a holder that reaches the owner only through others | Held |
+| Restarts and table losses while rows are unverified; a table loss beside a dead member, also after a full disk | Held |
+| A suspension, a new port or a new app behind a path that drops large packets, also with a restart, table loss or disk loss of the owner | Held in 5 combinations: the fresh route ended after 4.1 to 4.2 s |
+| A late removal after the replacement's writes; a suspension and a delete without a quorum, and then a table loss | Held |
+| Stops and their reversals that get 507 from a stalled disk | Held |
+| 17 malformed or extreme `hosts` and `ports`; host lookups and `sleeping` through drains, mutes, deaths, reboots and removals; `max-route-removal` | Held |
+
+Five scenarios first ran on a build that lacked the host lookups or `max-route-removal`, and were repeated. The snapshot's script has no verdict on 0.3.0, so that result is of its draft.
+No virtual machine was restored, and no table was full.
