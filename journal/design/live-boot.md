@@ -35,3 +35,29 @@ processes that answered one record chose equal sequences, which peers never exch
 process, all eight exit after 4.3 to 6.4 s, and in three of four runs the original lost no route. At a load average of 120 they took 11.9 s against the limit of 8, so that case stays open.
 
 K471 was a count: six link maps were meant to take 2 s, but took 1.5 s with jitter, and less with several seeds. The name check now also measures the time.
+
+## Copies (K11)
+
+The case of eight copies still failed in 3 of 8 runs, and one of those gave two fresh empty answers. These were two defects, and the planned fix addressed only the second.
+
+**Slow exits.** The logs showed exits 2 s apart, which is the interval of anti-entropy. A record is flooded away from its origin, so a hub in another region never sends it to
+a second process of that name, and two records must name each other before one exits. A node now sends a record directly to the neighbors that it displaces.
+
+| Build | Runs at once | Last exit | Runs with a lost route |
+| --- | --- | --- | --- |
+| Before, at a load average of about 60 | 8 | 4.2 to 10.7 s | 1 |
+| With both changes, at about 90 | 6 | 1.2 to 1.4 s | 0 |
+| The final build | 6, twice | 0.9 to 1.2 s | 0 |
+
+**Lost routes.** A copy that has written looks like a reboot whose first record was missed.
+
+| Option | Result |
+| --- | --- |
+| Keep the live boot until its heartbeats are 2 s old | Not built. It delays each such reboot. A node beside a copy also never gets the original's heartbeats, since the copy's are newer |
+| Wait for a heartbeat of the live boot that is later than the record | Not built. It takes a heartbeat's lag, and the record has unrouted the owner by then |
+| The record has its process's uptime | Chosen. The last heartbeat of the live boot then proves that both have run at once, which no reboot does |
+| With that, a list of the copies' boots | Failed with five copies. A copy's record can lose to another's before it is flooded, while its change still arrives. Now any copy suspends the rule for changes, as does a record of the live boot that has superseded one |
+
+**What remains.** With five copies that have written, simulated sweeps first failed at seeds 24 and 51, about 5 s after the heal, and never with one copy before that. Those runs were not traced.
+The time suggests a copy that outlasts the 5 s for which the live boot stays, or the 4.5 s of its summary, while its heartbeats hide the original's. The next thing to try is to count the
+original's link records as evidence that it runs. `several_copies_that_have_written_across_a_cut_change_no_route_at_the_heal` is expected to fail.

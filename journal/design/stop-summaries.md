@@ -106,5 +106,23 @@ At 2,000 changes/s it gives 582 instead of 568 kB/s, with 15.1 instead of 8.0 of
 ## Limits
 
 - A mask covers all rows of the owner. Sending the stops of a bulk write ahead of it would keep the others fresh, and was not built.
-- A new process has its predecessor's tag in 1 of 256 starts. A node that then gets neither its summary nor its link record overlooks the change until the next stop.
-- A node keeps one heartbeat for each name. Of two running processes of one boot, it can hear only one and miss the other's stop.
+
+## A new process with its predecessor's tag
+
+That happens in 1 of 256 starts. A node that lost the one packet with the summary, and got no link record, overlooked the change until the next stop.
+
+| Option | Verdict |
+| --- | --- |
+| Continue the predecessor's tag | A start often joins before it has heard its own name's heartbeat, and the table is not always there |
+| Other tags for the first 25 s of a process | Two young processes still collide |
+| A digest of the processes in each section | It cannot name the member, and differs during every restart |
+| A node that sees the process change repeats its summaries for 9 s | Chosen. By induction each heartbeat of that process has its summary, and after 9 s without one the member is dead and needs a confirmation |
+
+It costs about 900 bytes for each restart on a link toward a child, by calculation, and nothing at a cold start. The induction starts from the link record on a node
+that has had no summary. If that node has just started and already has the new record, it sends the summary once, but its neighbors get the record when they first compare maps.
+
+## Two processes of one boot
+
+A node keeps one heartbeat for each name, so the nearer process hides the other. This stays open as K752. If the other process is cut off, no design avoids it: the node has the same inputs as
+in a run without that process. If it is only behind a slow path, a heartbeat for each process would show its stop. A relay could also pass the two on in turns, which adds one's lag to the other's
+at each hop. Neither was built: the processes now meet within about a second, and the survivor's summary has the stop once it has merged it.

@@ -33,7 +33,14 @@ The quorum then decides only freshness, and needs two rules instead of three: a 
 - After the loss of disk and table within one boot, one dead member keeps all earlier rows unrouted until a client writes them. Lease renewals are such writes. `zroute status` names the member.
 - Leases and checks of those rows did not run meanwhile, which was [K801](../bugs/leases/k801-unverified-rows-are-not-monitored.md).
 - A backup beside one ready neighbor in a minority is fresh, and may list older versions of its rows, none of them routed. It waited before.
-- A snapshot that is restored within one boot, with its `members.json`, is trusted beside one ready neighbor. It needed a majority or the witnesses before.
+- A start on its own disk without the table, in a minority, has its rows unrouted from 10 s on. Release 0.3.0 masked them after 25 s, or kept them with regional witnesses.
+
+## The original disk
+
+The first version trusted the original disk with any quorum, so a snapshot beside one ready neighbor that had missed a stop routed the stopped instance. Such a start now asks every member
+with a working path, waits for them, and needs the answers of over half of all members. Reboots are unchanged, since they inherit no routable row.
+
+Waiting for dead members too, as a backup does, would close K13. But then one dead server would unroute each agent that restarts in a new container. `disk_snapshot_beside_one_ready_neighbor_routes_no_inherited_row` is the test.
 
 ## What no design avoids
 

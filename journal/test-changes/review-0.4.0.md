@@ -84,7 +84,7 @@ It did not read the new tests, the lab's workload or the golden files, and ran n
 | --- | --- | --- |
 | Rows from before a disk loss wait for every member | `quorum.rs`, `lost_stops.rs`, `unfinished_loads.rs`, and two scripts that now write the row first. Each requires the new outcome exactly | The guarantees and the changelog |
 | A start in a minority is fresh beside one ready neighbor | `assert_start_waits` became `assert_only_new_rows_are_routed`. It samples more often, but only the owner's table. The identity check now covers the peers' | The runbook and the changelog |
-| So a snapshot of a disk in a minority routes a stopped instance, where 0.3.0 stays stale | None covered it. `snapshot_in_minority_routes_stopped_instance.py` is new | **Only the journal,** and K13 in general terms |
+| So a snapshot of a disk in a minority routes a stopped instance, where 0.3.0 stays stale | None covered it. `snapshot_in_minority_routes_stopped_instance.py` is new | [Fixed since](../design/unverified-rows.md#the-original-disk) |
 | Leases and checks of unverified rows did not run | `verdicts_after_an_old_disk_undo_no_lost_write` got a setup without such rows | **Only the journal.** It was [K801](../bugs/leases/k801-unverified-rows-are-not-monitored.md). The test has its earlier setup again |
 | A clock that is behind defeats the verification | None covered it | **Only the journal,** while the guarantees denied it. It is [K800](../bugs/recovery/k800-threshold-below-lost-versions.md) |
 | A late removal hides recovered rows | The checker of durability | The runbook. The changelog's row on removals does not name this case |

@@ -84,6 +84,7 @@ pub(crate) fn create_entry(node: &str, region: &str, sequence: u64) -> MapEntry 
         sequence,
         boot_id: BOOT_ID,
         lock_id: None,
+        uptime_s: 0,
         superseded_incarnations: Vec::new(),
         is_established: true,
         is_ready: true,

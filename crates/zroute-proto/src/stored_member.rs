@@ -133,6 +133,7 @@ impl From<MemberFields> for StoredMember {
             sequence,
             is_established,
             lock_id: None,
+            uptime_s: 0,
             superseded_incarnations: Vec::new(),
             is_ready: true,
             is_provisional: false,

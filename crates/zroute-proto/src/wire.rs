@@ -106,6 +106,8 @@ pub struct LinkRecord {
     pub boot_id: u64,
     /// See [`Config::lock_id`](crate::Config::lock_id).
     pub lock_id: Option<u64>,
+    /// The process had run for at least this long when it issued the record.
+    pub uptime_s: u8,
     /// The highest sequence wins.
     pub sequence: u64,
     /// The last other processes with this name whose records this one has superseded after its name check.

@@ -50,3 +50,7 @@ The other 13 seeds, 770009401 and 770019838 were not traced. They concern recove
 
 [The sweeps of 0.4.0](../../measurements/seeds-0.4.0.md#later-sweeps) left no failure without a cause or an open id of its own. Only 290138235 and 290055130 remain here.
 They have no expected-failure test, since the protocol has changed their histories and no later seed has shown them.
+
+Scripts of their schedules settled them. Three faulty owners on one path, and the death of all uplinks, delay no stop beyond 2 s: standby links now carry it.
+If the owner's standby providers die too, it waits 1.5 s for the silence of its links, and the stop takes over 2 s. That remains as K356, and
+`stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die` is expected to fail.

@@ -28,4 +28,5 @@ It then holds a change that it cannot order, so a fresh answer could be wrong.
 `owner_stays_routable_while_its_epoch_query_has_no_answer` is expected to fail.
 
 **In 0.4.0.** The missing proof is the writer's record, and no design avoids the mask. A peer that holds a transaction of an unknown writer, and gets no answer, cannot tell whether that writer follows
-the large write or has started from a backup without it. In the second case the transaction's rows may be conflicts, so a fresh route could be wrong. The test above went with the epochs.
+the large write or has started from a backup without it. In the second case the transaction's rows may be conflicts, so a fresh route could be wrong. The expected failure is now
+`owner_stays_routable_while_the_query_for_its_writer_has_no_answer`.

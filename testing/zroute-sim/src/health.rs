@@ -96,7 +96,9 @@ pub(crate) struct HostHealth {
     pub(crate) regions: BTreeSet<String>,
     /// A process has restarted without a table, and no start with its new one has ended.
     pub(crate) has_lost_table: bool,
-    /// When such a start was last unfinished while at most half of the hosts were connected to it.
+    /// Such a start has been unfinished while at most half of the hosts were connected to it.
+    pub(crate) has_started_in_minority: bool,
+    /// When that was last so without a regional quorum.
     pub(crate) minority_start_end: Time,
     /// The seeds and stored contacts with which the process started.
     pub(crate) known_hosts: Vec<HostIndex>,

@@ -6,7 +6,7 @@ Expected: all copies exit within 8 s.
 --control has one copy.
 """
 
-# case: open K11
+# case: fixed K11
 
 import time
 from collections import Counter

@@ -8,7 +8,7 @@ Got: both servers route to it until the heal, since one ready neighbor is a quor
 --control restores a copy instead, which the agent recognizes.
 """
 
-# case: open K13
+# case: fixed K13
 
 from disks import create_backup, replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

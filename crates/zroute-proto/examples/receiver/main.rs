@@ -87,6 +87,7 @@ fn announce_owner(owner: usize) -> [Bytes; 2] {
         sequence: 1,
         boot_id: 0,
         lock_id: None,
+        uptime_s: 0,
         superseded_incarnations: Vec::new(),
         is_established: true,
         is_ready: true,

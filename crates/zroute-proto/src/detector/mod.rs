@@ -167,6 +167,11 @@ impl FailureDetector {
         self.heartbeats.get_heartbeat_age(now, index).is_some_and(|age| age < OVERDUE_LAG && min_time + age <= now)
     }
 
+    /// Returns the time of the last heartbeat of the member `index` that has named `boot_id`.
+    pub(crate) fn find_boot_time(&self, index: OwnerIndex, boot_id: u64) -> Option<Time> {
+        self.heartbeats.find_boot_time(index, boot_id as u32)
+    }
+
     pub(crate) fn get_dead_time(&self, now: Time, index: OwnerIndex) -> Option<Duration> {
         self.get_death(index).map(|death| death.dead_for + (now - death.as_of))
     }

@@ -74,11 +74,22 @@ impl Lifecycle {
         vec![LifecycleEvent::Established, LifecycleEvent::Published]
     }
 
-    /// Returns whether the start may take it that it has all changes of the previous process.
-    pub(crate) fn has_last_run(&self, replicas: &ReplicaStore, is_disk_behind: bool) -> bool {
+    /// Returns whether the start has routable rows only from its original disk. A snapshot of that disk looks the same, so
+    /// over half of the members must answer that they hold no later change.
+    pub(crate) fn needs_majority(&self, cx: &Context<'_>) -> bool {
+        self.origin == Origin::OriginalDisk && !self.is_reboot(cx)
+    }
+
+    /// Returns whether the start may take it that it has all changes of the previous process. `answer_count` peers have
+    /// answered that they hold no others.
+    pub(crate) fn has_last_run(&self, cx: &Context<'_>, is_disk_behind: bool, answer_count: usize) -> bool {
         match self.origin {
             Origin::Table => true,
-            Origin::OriginalDisk => !is_disk_behind && !self.needs_quorum(replicas),
+            Origin::OriginalDisk => {
+                !is_disk_behind
+                    && !self.needs_quorum(cx.replicas)
+                    && (self.is_reboot(cx) || 2 * (1 + answer_count) > self.count_expected_members(cx.replicas))
+            }
             Origin::RestoredDisk | Origin::EmptyDisk => false,
         }
     }
@@ -157,9 +168,10 @@ impl Lifecycle {
 
     /// Returns whether the members that this node reaches know who is alive.
     pub(super) fn has_quorum(&self, cx: &Context<'_>) -> bool {
-        // A ready neighbor knows which members are alive, however many have left.
-        let has_ready_neighbor =
-            self.best_neighbor_phase == Some(Phase::Ready) && cx.get_run_time() >= self.joined_at + MAJORITY_WAIT;
+        // A ready neighbor knows which members are alive, however many have left. It verifies no inherited row.
+        let min_run_time = if self.needs_majority(cx) { FLEET_TIMEOUT } else { Duration::ZERO };
+        let has_ready_neighbor = self.best_neighbor_phase == Some(Phase::Ready)
+            && cx.get_run_time() >= min_run_time.max(self.joined_at + MAJORITY_WAIT);
         has_ready_neighbor || self.has_fleet_majority(cx)
     }
 }

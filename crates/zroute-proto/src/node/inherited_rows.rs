@@ -32,11 +32,13 @@ impl Node {
     }
 
     fn get_disk_verification(&mut self) -> DiskVerification {
+        let (is_disk_behind, answer_count) =
+            (self.writer.is_disk_behind(), self.sync.count_holder_answers(&self.replicas));
         if self.sync.find_silent_holder(&self.replicas, &self.env).is_none()
             && self.with_lifecycle(|lifecycle, cx| lifecycle.knows_all_members(cx))
         {
             DiskVerification::Complete
-        } else if self.lifecycle.has_last_run(&self.replicas, self.writer.is_disk_behind()) {
+        } else if self.with_lifecycle(|lifecycle, cx| lifecycle.has_last_run(cx, is_disk_behind, answer_count)) {
             DiskVerification::HasLastRun
         } else {
             DiskVerification::Pending

@@ -7,12 +7,14 @@ use zroute_table::{CapacityError, OwnerIndex, RegionIndex};
 use super::Node;
 use crate::data::label::NodeId;
 use crate::detector::{DetectorEvent, MAX_RETURN_ANSWER_AGE, schedule_liveness};
-use crate::network::{ConnectionId, Network};
+use crate::link::Link;
+use crate::network::{Channel, ConnectionId, Network};
 use crate::rejection::{InputError, RejectionReason};
+use crate::replicas::BootEvidence;
 use crate::state::{Death, Liveness};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::topology::{self, DuplicateName, EntryKind};
-use crate::wire::{LinkRecord, MapEntry, Notice};
+use crate::wire::{LinkRecord, MapEntry, Message, Notice};
 
 /// Connected nodes date one death less than this far apart, so a smaller difference cancels no purge.
 const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
@@ -230,12 +232,37 @@ impl Node {
     fn update_member(&mut self, index: OwnerIndex, entry: MapEntry) {
         self.merge_removal(index, entry.removal.as_ref());
         self.revise_death(index, &entry);
-        let is_dead = entry.death.is_some();
+        self.send_to_displaced_processes(index, &entry);
+        let live_boot_id = self.replicas[index].replica.history.get_live_boot_id();
+        let (previous, record) = (&self.topology[index].record, &entry.record);
+        let is_new_copy =
+            |other: &u64| *other > record.incarnation && !previous.superseded_incarnations.contains(other);
+        let evidence = BootEvidence {
+            has_met_copy: record.superseded_incarnations.iter().any(is_new_copy),
+            is_reported_dead: entry.death.is_some(),
+            live_boot_time: self.detector.find_boot_time(index, live_boot_id),
+        };
         let is_newly_established = self.topology.replace_entry(&mut self.env, index, entry);
-        self.replicas.observe_record(&mut self.env, index, &self.topology[index].record, is_dead);
+        self.replicas.observe_record(&mut self.env, index, &self.topology[index].record, evidence);
         if is_newly_established {
             self.replicas.repeat_confirmation(&mut self.env, index);
             self.with_sync(|sync, cx| sync.retry_confirmation(cx, index));
+        }
+    }
+
+    /// Sends a member's new `entry` to the neighbors that are other processes of its name. Flooding leads away from a
+    /// record's origin, so each step toward the exit of one of them would wait for anti-entropy.
+    fn send_to_displaced_processes(&mut self, index: OwnerIndex, entry: &MapEntry) {
+        let (member, record) = (&self.topology[index], &entry.record);
+        if record.incarnation == member.record.incarnation && record.superseded_incarnations.is_empty() {
+            return;
+        }
+        let is_displaced = |link: &Link| {
+            link.peer
+                .is_some_and(|peer| peer.id == member.id && peer.is_joined && peer.incarnation != record.incarnation)
+        };
+        for connection in self.links.list_working_links(is_displaced) {
+            self.links.send_message(connection, Channel::Control, &Message::Entries(vec![entry.clone()]));
         }
     }
 

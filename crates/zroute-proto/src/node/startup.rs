@@ -212,6 +212,7 @@ impl Node {
             may_lack_own_rows: !self.lifecycle.has_all_own_rows(),
             has_lost_table: self.lifecycle.has_lost_table(),
             has_restored_disk: self.lifecycle.has_restored_disk(),
+            needs_majority: self.with_lifecycle(|lifecycle, cx| lifecycle.needs_majority(cx)),
             is_disk_behind: self.writer.is_disk_behind(),
             is_recovering: self.writer.is_recovering(run_time),
             recovered_at: self.writer.get_recovery_time(),

@@ -2,6 +2,9 @@
 //!
 //! The link record names it. But records are ordered by their sequences, so that of an ended process can replace the live
 //! one's until the owner supersedes it. A record also names the last writer that its process knew, which dates it.
+//!
+//! A process that has run while heartbeats still named the live boot follows no reboot. It is a **copy** if it has also started
+//! later, and then exits once the two meet, so for a while no record or change of another boot ends the live boot's routes.
 
 use std::time::Duration;
 
@@ -9,6 +12,7 @@ use zroute_table::OwnerIndex;
 
 use super::ReplicaStore;
 use super::owner_state::{Confirmation, OwnerState};
+use crate::durations::WITHDRAWAL_TIMEOUT;
 use crate::environment::Environment;
 use crate::identity::dots::DotSet;
 use crate::identity::lineage::WriterRecord;
@@ -18,12 +22,27 @@ use crate::wire::LinkRecord;
 /// Time that a confirmed owner gets to supersede a record of another boot.
 const SUPERSESSION_TIMEOUT: Duration = millis(1000);
 
+/// The live boot stays for this long after its last heartbeat before a copy's record.
+const COPY_TIMEOUT: Duration = WITHDRAWAL_TIMEOUT;
+
+/// What the node knows of an owner's processes when a link record arrives.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BootEvidence {
+    /// The peer that has passed the record on counts its process as dead.
+    pub is_reported_dead: bool,
+    /// The record's process has superseded a later one since its previous record.
+    pub has_met_copy: bool,
+    /// The time of the last heartbeat that has named the live boot.
+    pub live_boot_time: Option<Time>,
+}
+
 /// A link record's boot that the replica does not follow yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PendingBoot {
     boot_id: u64,
+    incarnation: u64,
     due_at: Time,
-    /// The peer that has passed the record on counts its process as dead.
+    /// See [`BootEvidence::is_reported_dead`].
     is_reported_dead: bool,
 }
 
@@ -54,14 +73,15 @@ impl OwnerState {
     }
 
     /// Returns whether the process of `pending` evidently follows the one that has confirmed the replica.
-    fn is_successor(&self, pending: &PendingBoot) -> bool {
+    fn is_successor(&self, pending: &PendingBoot, now: Time) -> bool {
         let lineage = self.replica.history.get_lineage();
         // After the loss of a disk, the new boot's writer is concurrent with the last one.
         let mut leaves = lineage.iter_leaves().filter_map(|id| lineage.find_record(id));
         let has_written =
             leaves.any(|leaf| leaf.boot_id == pending.boot_id && has_change(leaf, self.replica.get_seen()));
         !pending.is_reported_dead
-            && (has_written || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
+            && ((has_written && now >= self.contested_until)
+                || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
     }
 }
 
@@ -72,13 +92,26 @@ impl ReplicaStore {
         env: &mut Environment,
         index: OwnerIndex,
         record: &LinkRecord,
-        is_dead: bool,
+        BootEvidence { is_reported_dead, has_met_copy, live_boot_time }: BootEvidence,
     ) {
-        let (member, boot_id) = (&mut self.members[index], record.boot_id);
-        let due_at = member.pending_boot.as_ref().map_or(env.now + SUPERSESSION_TIMEOUT, |pending| pending.due_at);
+        let (member, &LinkRecord { boot_id, incarnation, .. }) = (&mut self.members[index], record);
         member.announced_writer = record.last_writer;
-        member.pending_boot = (boot_id != member.replica.history.get_live_boot_id())
-            .then(|| Box::new(PendingBoot { boot_id, due_at, is_reported_dead: is_dead }));
+        if boot_id == member.replica.history.get_live_boot_id() {
+            (member.pending_boot, member.live_incarnation) = (None, incarnation);
+            if let Some(time) = live_boot_time.filter(|_| has_met_copy) {
+                member.contested_until = time + COPY_TIMEOUT;
+            }
+            return;
+        }
+        let mut due_at = member.pending_boot.as_ref().map_or(env.now + SUPERSESSION_TIMEOUT, |pending| pending.due_at);
+        let uptime = Duration::from_secs(record.uptime_s.into());
+        if let Some(time) = live_boot_time.filter(|time| *time + uptime > env.now)
+            && incarnation > member.live_incarnation
+        {
+            member.contested_until = time + COPY_TIMEOUT;
+            due_at = due_at.max(member.contested_until);
+        }
+        member.pending_boot = Some(Box::new(PendingBoot { boot_id, incarnation, due_at, is_reported_dead }));
         let due_at = self.follow_pending_boot(env, index);
         env.timers.schedule(Timer::Liveness, due_at);
     }
@@ -92,6 +125,7 @@ impl ReplicaStore {
             && member.confirmation == Confirmation::Confirmed
             && lineage.is_after_all_others(lineage.get_last_writer())
             && lineage.find_record(lineage.get_last_writer()).is_some_and(|last| has_change(last, dots))
+            && env.now >= member.contested_until
             && member.is_record_outdated(history.get_live_boot_id())
         {
             self.require_confirmation(env, index, env.now);
@@ -103,11 +137,14 @@ impl ReplicaStore {
     pub(crate) fn follow_pending_boot(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
         let member = &mut self.members[index];
         let Some(&pending) = member.pending_boot.as_deref() else { return NEVER };
-        if member.confirmation == Confirmation::Confirmed && env.now < pending.due_at && !member.is_successor(&pending)
+        if member.confirmation == Confirmation::Confirmed
+            && env.now < pending.due_at
+            && !member.is_successor(&pending, env.now)
         {
             return pending.due_at;
         }
-        member.pending_boot = None;
+        (member.pending_boot, member.live_incarnation, member.contested_until) =
+            (None, pending.incarnation, Time::ZERO);
         member.replica.history.set_live_boot_id(pending.boot_id);
         if member.is_alive() {
             self.mark_unconfirmed(index, env.now);

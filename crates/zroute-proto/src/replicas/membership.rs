@@ -2,6 +2,7 @@
 
 use zroute_table::{CapacityError, MAX_REGIONS, OwnerIndex, RegionIndex};
 
+use super::live_boot::BootEvidence;
 use super::owner_state::{Confirmation, OwnerState, Readiness};
 use super::{RESTORED_SEQUENCE, ReplicaEvent, ReplicaStore};
 use crate::data::label::NodeId;
@@ -42,6 +43,7 @@ impl ReplicaStore {
         let mut member = OwnerState::new(id, index, region, Liveness::Dead);
         member.replica.history.set_live_boot_id(record.boot_id);
         member.replica.history.changes = Default::default();
+        member.live_incarnation = record.incarnation;
         self.insert_owner(OwnerState { is_established, is_muted, announced_writer: record.last_writer, ..member });
         self.report_member_change(env, index);
     }
@@ -101,18 +103,18 @@ impl ReplicaStore {
         retry_at
     }
 
-    /// Adopts what an owner's new link record says. With `is_dead`, its sender counts the owner as dead.
+    /// Adopts what an owner's new link record says.
     pub(crate) fn observe_record(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
         record: &LinkRecord,
-        is_dead: bool,
+        evidence: BootEvidence,
     ) {
         self.members[index].is_established = record.is_established;
         // A peer has derived a restored record from its table or its disk.
         if record.sequence != RESTORED_SEQUENCE {
-            self.observe_boot(env, index, record, is_dead);
+            self.observe_boot(env, index, record, evidence);
         }
         let overdue_at = self.update_readiness(env, index, record.is_ready);
         env.timers.schedule(Timer::Liveness, overdue_at);

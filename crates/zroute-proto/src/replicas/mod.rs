@@ -38,6 +38,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
+pub(crate) use self::live_boot::BootEvidence;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};

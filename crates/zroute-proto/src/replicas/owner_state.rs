@@ -81,6 +81,10 @@ pub(crate) struct OwnerState {
     /// See [`LinkRecord::last_writer`](crate::wire::LinkRecord::last_writer).
     pub(super) announced_writer: Option<WriterId>,
     pub(super) pending_boot: Option<Box<PendingBoot>>,
+    /// Of the last link record of the live boot.
+    pub(super) live_incarnation: u64,
+    /// Until this time, a change of another boot counts as a copy's, and shows no reboot.
+    pub(super) contested_until: Time,
     pub(super) readiness: Readiness,
     /// The owner has been dead since its last confirmation. Without that evidence, a record of another boot may be an
     /// outdated one.
@@ -120,6 +124,8 @@ impl OwnerState {
             is_established: false,
             announced_writer: None,
             pending_boot: None,
+            live_incarnation: 0,
+            contested_until: Time::ZERO,
             readiness: Readiness::Ready,
             has_died: false,
             is_awaited: false,

@@ -145,7 +145,7 @@ fn death_verifies_a_reboot_until_the_owner_confirms_the_replica() {
         replicas.save_state(env, true, |_| (create_address(2), None));
         let Receiver { mut fixture, index } = if is_restarted { receiver.restart() } else { receiver };
         fixture.replicas.mark_alive(&mut fixture.env, index, START);
-        fixture.replicas.observe_record(&mut fixture.env, index, &record, false);
+        fixture.replicas.observe_record(&mut fixture.env, index, &record, Default::default());
         assert_eq!(fixture.replicas[index].visibility.may_lack_rows, is_confirmed, "is_restarted: {is_restarted}");
     }
 }
@@ -345,4 +345,16 @@ fn transaction_of_an_unknown_writer_waits_for_its_record_and_keeps_the_owner_rou
     receiver.expire_held_transactions();
     assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable());
     assert_eq!(receiver.count_routes(), 2);
+}
+
+/// K354: without the writer's record, the transaction's rows may be conflicts, so a fresh answer could be wrong.
+#[test]
+#[should_panic(expected = "the owner is masked")]
+fn owner_stays_routable_while_the_query_for_its_writer_has_no_answer() {
+    let (mut receiver, mut upsert) = (Receiver::new([create_upserts(0, 0..1)]), create_upserts(0, 1..2));
+    (upsert.header.writer, upsert.header.first_version) = (WriterId(8), FIRST_VERSION + 2);
+    receiver.apply_transaction(upsert);
+    assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable());
+    receiver.expire_held_transactions();
+    assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable(), "the owner is masked");
 }

@@ -80,7 +80,12 @@ fn member_revision_rises_with_routability_and_not_with_rows_or_records() {
     assert!(routable_revision > masked_revision);
 
     apply_transaction(&mut fixture, index, 1);
-    fixture.replicas.observe_record(&mut fixture.env, index, &create_entry("peer", "far", 2).record, false);
+    fixture.replicas.observe_record(
+        &mut fixture.env,
+        index,
+        &create_entry("peer", "far", 2).record,
+        Default::default(),
+    );
     assert_eq!(fixture.replicas.get_member_revision(), routable_revision);
 
     fixture.replicas.freeze_visibility();

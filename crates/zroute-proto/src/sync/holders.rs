@@ -2,8 +2,8 @@
 //!
 //! One neighbor's word is not enough, since it may just have returned from a cut or a pause. So the node asks its
 //! neighbors and the hubs of every region, through which all changes pass. If any of them knows of versions that the
-//! disk lacks, or the disk is restored, it asks every member. A node that continues from the table of a process which had
-//! all its rows asks nobody.
+//! disk lacks, or it has routable rows and no table, it asks every member. So it does with a restored disk. A node that
+//! continues from the table of a process which had all its rows asks nobody.
 //!
 //! The check stays open until the table is fresh, so it includes the neighbors and hubs that appear during the catch-up.
 //! A node that knows of an earlier process also passes it before it is established. Without a table, no timeout ends
@@ -61,6 +61,8 @@ pub(crate) struct HolderCheck {
     pub has_lost_table: bool,
     /// The data directory is a copy, or has a log without contacts.
     pub has_restored_disk: bool,
+    /// Over half of the members must answer before the disk's rows are routed.
+    pub needs_majority: bool,
     /// A peer has held versions that the disk lacks.
     pub is_disk_behind: bool,
     /// A request for those is outstanding.
@@ -96,7 +98,9 @@ impl Synchronizer {
         };
         // The link map shows a path to a new neighbor only after this node's next record.
         let is_neighbor_responsive = |id: &NodeId| is_responsive(id) || cx.links.find_working_link(*id).is_some();
-        hubs.filter(is_responsive)
+        let members = cx.replicas.iter().filter(|member| check.needs_majority && member.is_alive());
+        hubs.chain(members.map(|member| member.id))
+            .filter(is_responsive)
             .chain(cx.links.get_adjacencies().keys().copied().filter(is_neighbor_responsive))
             .collect()
     }
@@ -165,6 +169,14 @@ impl Synchronizer {
     pub(crate) fn find_silent_holder(&self, replicas: &ReplicaStore, env: &Environment) -> Option<NodeId> {
         let ids = replicas.iter().filter(|member| member.is_listed()).map(|member| member.id);
         ids.filter(|id| *id != env.id).find(|id| !self.holders.has_answered(*id))
+    }
+
+    /// Counts the members whose last answer had nothing that this node lacks.
+    pub(crate) fn count_holder_answers(&self, replicas: &ReplicaStore) -> usize {
+        let Holders { provisional_members, ahead_members, .. } = &self.holders;
+        let has_answered =
+            |id| self.holders.has_answered(id) || (provisional_members.contains(&id) && !ahead_members.contains(&id));
+        replicas.iter().filter(|member| member.is_listed() && has_answered(member.id)).count()
     }
 
     pub(crate) fn handle_holder_query(

@@ -76,6 +76,7 @@ fn member_that_is_fetching_lost_rows_delays_the_fresh_table_and_not_the_recovery
     let cx = &mut Context { env, state: LifecycleState::Recovering, links, topology, detector, replicas };
     cx.replicas.mark_alive(cx.env, index, START);
     let check = HolderCheck {
+        needs_majority: false,
         may_lack_own_rows: true,
         has_lost_table: false,
         has_restored_disk: false,

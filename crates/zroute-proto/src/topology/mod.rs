@@ -107,6 +107,7 @@ impl Topology {
             boot_id,
             lock_id: env.config.lock_id,
             sequence: first_sequence,
+            uptime_s: 0,
             superseded_incarnations: Vec::new(),
             is_established: false,
             is_ready: false,

@@ -208,7 +208,8 @@ impl Topology {
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
         let sequence = member.record.sequence + 1;
-        let record = LinkRecord { links, region_distance, sequence, ..LinkRecord::clone(&member.record) };
+        let uptime_s = (cx.env.now - cx.env.started_at).as_secs().try_into().unwrap_or(u8::MAX);
+        let record = LinkRecord { links, region_distance, sequence, uptime_s, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());
         cx.env.counters.issued_records += 1;
         self.schedule_update(cx.env);

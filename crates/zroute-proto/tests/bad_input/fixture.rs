@@ -57,6 +57,7 @@ pub(crate) fn create_entry(node: &str, sequence: u64, neighbors: impl Iterator<I
         boot_id: 0,
         sequence,
         lock_id: None,
+        uptime_s: 0,
         superseded_incarnations: Vec::new(),
         is_established: true,
         is_ready: true,

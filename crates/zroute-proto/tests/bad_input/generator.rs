@@ -227,6 +227,7 @@ impl<'a> Generator<'a> {
             sequence: self.draw_number(),
             boot_id: self.draw_below(2).into(),
             lock_id: self.draw(),
+            uptime_s: self.draw(),
             superseded_incarnations: self.draw_list(Self::draw_number),
             is_established: self.draw(),
             is_ready: self.draw(),

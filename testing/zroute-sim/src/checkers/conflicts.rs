@@ -21,7 +21,7 @@ fn may_be_unverified(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
         || history.has_clone
         || history.has_restored_contacts
         || health.hosts[owner].disk_fault_end > Time::ZERO
-        || health.hosts[owner].minority_start_end > Time::ZERO;
+        || health.hosts[owner].has_started_in_minority;
     let is_converged = evidence.convergence_time > health.last_change_time.max(history.table_loss_time);
     let has_answered = |member: HostIndex| {
         let host = evidence.find_connected_host(observer, member);

@@ -107,6 +107,7 @@ impl Evidence {
             if self.is_undiscoverable(host) {
                 self.health.hosts[host].undiscoverable_end = self.now;
             }
+            self.health.hosts[host].has_started_in_minority |= self.find_components_of_minority_start(host).is_some();
             if self.is_starting_in_minority(host) {
                 self.health.hosts[host].minority_start_end = self.now;
             }
@@ -168,12 +169,18 @@ impl Evidence {
                 && !(0..self.views.len()).any(is_contact)
     }
 
-    /// Whether `host` has restarted without a table, is not ready, is connected to at most half of the hosts, and has no
-    /// regional quorum. The others may hold writes that its disk has lost, so it may wait for them.
+    /// Whether `host` may wait for the others, which may hold writes that its disk has lost.
     fn is_starting_in_minority(&self, host: HostIndex) -> bool {
+        self.find_components_of_minority_start(host)
+            .is_some_and(|components| !self.has_regional_quorum(host, &components))
+    }
+
+    /// Returns the current components if `host` has restarted without a table, is not ready, and is connected to at most half
+    /// of the hosts.
+    fn find_components_of_minority_start(&self, host: HostIndex) -> Option<Vec<Option<usize>>> {
         let health = &self.health.hosts[host];
         if !health.has_lost_table || health.state != ProcessState::Running {
-            return false;
+            return None;
         }
         let components = self.health.find_current_components(|other| !self.is_undiscoverable(other));
         // Two hosts with one node name are one member.
@@ -183,7 +190,7 @@ impl Evidence {
         };
         let connected_count =
             count_members(&|&other| components[other].is_some() && components[other] == components[host]);
-        2 * connected_count <= count_members(&|_| true) && !self.has_regional_quorum(host, &components)
+        (2 * connected_count <= count_members(&|_| true)).then_some(components)
     }
 
     /// Whether most other hosts of the region of `host` are in its component, and have followed its last process to the end.

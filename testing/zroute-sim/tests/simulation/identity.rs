@@ -193,3 +193,40 @@ fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
     // The order in which the links form at the heal hides the issue in some seeds.
     (0..4).try_for_each(scenario).unwrap();
 }
+
+/// Heals the cuts of `copies` of [`ORIGINAL`] just after each has written a row, which gives its boot the last writer.
+fn assert_copies_change_no_route(copies: &[HostIndex], seed_count: u64) -> TestResult {
+    for seed in 0..seed_count {
+        let mut simulation = Simulation::new(&FleetOptions::new(seed, Topology::new(THREE_REGIONS)));
+        let members = simulation.get_topology().get_other_hosts(copies);
+        simulation.form_fleet(&members)?;
+        for &copy in copies {
+            simulation.clone_host(ORIGINAL, copy);
+            simulation.isolate_hosts(copy as u32, &[copy])?;
+            simulation.apply_action(Action::ForceNextStart(copy))?;
+            simulation.apply_action(Action::Start(copy, DiskState::Current))?;
+        }
+        simulation.run_for(seconds(15.0))?;
+        copies.iter().try_for_each(|&copy| simulation.start_instance(copy, 2).map(drop))?;
+        simulation.apply_to_hosts(copies, |copy| Action::RemoveLinkFault(copy as u32))?;
+        for step in 1..=2000 {
+            simulation.run_for(seconds(0.01))?;
+            let unrouted = members.iter().find(|&&host| simulation.get_routed_keys(host, ORIGINAL) != INITIAL_KEYS);
+            assert_eq!(unrouted, None, "the original is unrouted after {step}0 ms, with seed {seed}");
+            assert!(step < 800 || simulation.get_fence_messages().len() == copies.len(), "seed {seed}: a copy runs");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn copy_that_has_written_across_a_cut_changes_no_route_at_the_heal() -> TestResult {
+    assert_copies_change_no_route(&[CLONE], 8)
+}
+
+/// K11: few seeds show it.
+#[test]
+#[should_panic(expected = "the original is unrouted")]
+fn several_copies_that_have_written_across_a_cut_change_no_route_at_the_heal() {
+    assert_copies_change_no_route(&[CLONE, 5, 6, 8, 9], 400).unwrap();
+}

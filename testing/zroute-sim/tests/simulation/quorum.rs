@@ -163,6 +163,29 @@ fn regional_peer_that_has_missed_the_last_writes_verifies_no_row() -> TestResult
     Ok(())
 }
 
+/// The snapshot looks like the original disk, and the only peer in reach is ready and has missed the stop.
+#[test]
+fn disk_snapshot_beside_one_ready_neighbor_routes_no_inherited_row() -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.apply_action(Action::SnapshotDisk(OWNER))?;
+        simulation.isolate_hosts(0, &[0])?;
+        simulation.run_for(seconds(12.0))?;
+        simulation.stop_instance(OWNER, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.isolate_hosts(1, &[0, OWNER])?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Old))?;
+        assert_only_new_rows_are_routed(simulation)?;
+        assert!(simulation.is_fresh(OWNER));
+        assert_eq!(simulation.get_routed_keys(0, OWNER), [1]);
+        simulation.heal_paths(1)?;
+        assert!(simulation.is_routed_everywhere(OWNER, &[1]));
+        Ok(())
+    })
+}
+
 /// Starts [`OWNER`] with `disk` beside a peer that has missed its stop, while the only holder of that is down.
 fn start_without_the_only_holder(simulation: &mut Simulation, disk: DiskState) -> TestResult {
     simulation.apply_action(Action::BackUpDisk(OWNER))?;

@@ -262,6 +262,12 @@ impl Heartbeats {
         (alive_at != NO_HEARTBEAT).then(|| to_time(to_millis(now) - alive_at))
     }
 
+    /// Returns a lower bound on the last time at which a process of `boot` has run under a member's name.
+    pub(crate) fn find_boot_time(&self, index: OwnerIndex, boot: u32) -> Option<Time> {
+        let (index, alive_at) = (index.0.into(), self.table.get_alive_time(index.0.into()));
+        (alive_at != NO_HEARTBEAT).then(|| self.table.summaries.find_boot_time(index, boot, alive_at))?.map(to_time)
+    }
+
     pub(crate) fn record_own_heartbeat(&mut self, now: Time, summary: Summary) {
         let now = to_millis(now);
         if self.own_summary != Some(summary) {
@@ -373,6 +379,17 @@ impl Heartbeats {
         has_grown
     }
 
+    /// Makes the summaries of new processes count as new on every link.
+    fn repeat_summaries(&mut self) {
+        let revision = self.table.revision + 1;
+        let listings =
+            self.table.summaries.repeat_summaries(revision).filter_map(|index| self.members.get(index)?.listing);
+        for (_, region) in listings {
+            let roster = &mut self.table.rosters[usize::from(region.0)];
+            roster.summary_revision = roster.summary_revision.max(revision);
+        }
+    }
+
     /// Sends what is due on `links`, or will be within `slack`. Returns the time of the next call.
     ///
     /// The caller lists only neighbors that it hears. A node or a group that hears nobody thus expires.
@@ -387,6 +404,10 @@ impl Heartbeats {
         let (is_round, has_parent_batch) =
             (std::mem::take(&mut self.is_round), std::mem::take(&mut self.has_parent_batch));
         self.links.retain(|_, link| now < link.polled_at + MAX_AGE);
+        if is_round {
+            self.table.summaries.remove_expired_entries(now);
+        }
+        self.repeat_summaries();
         let (excess_delay, delay) = merge_delays(now, self.links.values().map(|link| &link.delay));
         self.path_delay = SLOW_LINK_COUNT * excess_delay;
         let get_scan_time = |this: &Self| this.next_overdue_at.max(this.scanned_at + MIN_REPAIR_INTERVAL);

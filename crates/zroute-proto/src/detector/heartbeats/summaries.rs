@@ -3,10 +3,15 @@
 //! Every age travels with a one-byte tag, which its member changes with its summary. The summary itself crosses a link
 //! once, or again on request. So liveness never waits for a summary, and a node knows when it lacks one.
 //!
-//! Two equal tags name one summary only if they are of one process and too close in time for the tag to have wrapped.
+//! Two equal tags name one summary only if they are of one process and too close in time for the tag to have wrapped. A new
+//! process can draw its predecessor's tag, so a node that sees the process change repeats the summary with every age, until
+//! a neighbor that has had none of them counts the member as dead.
+
+use std::collections::BTreeMap;
 
 use zroute_table::OwnerIndex;
 
+use super::MAX_AGE;
 use super::clock::Millis;
 use crate::wire::Summary;
 
@@ -25,8 +30,10 @@ struct Tag {
 #[derive(Clone, Copy, Debug, Default)]
 struct Entry {
     summary: Option<Summary>,
-    /// The table's revision when `summary` arrived.
+    /// The table's revision when `summary` arrived or was last repeated.
     revision: u64,
+    /// Of the last summary that has arrived, or before the first, of the link record.
+    incarnation: Option<u32>,
 }
 
 /// A member whose tag or summary has changed, and the time of its previous heartbeat.
@@ -39,6 +46,10 @@ pub(super) struct SummaryTable {
     tags: Vec<Option<Tag>>,
     entries: Vec<Entry>,
     changes: Vec<Change>,
+    /// The members whose summaries are repeated, and until when.
+    repeated: BTreeMap<usize, Millis>,
+    /// By owner index and boot, the last heartbeat within [`MAX_AGE`] before one of another or an unknown boot.
+    displaced_times: BTreeMap<(usize, u32), Millis>,
 }
 
 impl SummaryTable {
@@ -50,6 +61,8 @@ impl SummaryTable {
     pub(super) fn remove_member(&mut self, index: usize) {
         (self.tags[index], self.entries[index]) = (None, Entry::default());
         self.changes.retain(|(changed, _)| usize::from(changed.0) != index);
+        self.repeated.remove(&index);
+        self.displaced_times.retain(|(displaced, _), _| *displaced != index);
     }
 
     pub(super) fn get_tag(&self, index: usize) -> Option<u8> {
@@ -61,6 +74,7 @@ impl SummaryTable {
         if let (Some(tag), Some(summary)) = (&mut self.tags[index], &self.entries[index].summary) {
             tag.is_outdated = summary.process.incarnation != incarnation;
         }
+        self.entries[index].incarnation.get_or_insert(incarnation);
     }
 
     pub(super) fn get_summary(&self, index: usize) -> Option<Summary> {
@@ -79,7 +93,38 @@ impl SummaryTable {
 
     pub(super) fn set_summary(&mut self, index: usize, tag: u8, summary: Option<Summary>, revision: u64) {
         self.tags[index] = Some(Tag { value: tag, is_outdated: false });
-        self.entries[index] = Entry { summary, revision };
+        let incarnation = summary.map(|summary| summary.process.incarnation).or(self.entries[index].incarnation);
+        self.entries[index] = Entry { summary, revision, incarnation };
+    }
+
+    /// Returns the time of a member's last heartbeat that named `boot`. The latest one has the time `alive_at`.
+    pub(super) fn find_boot_time(&self, index: usize, boot: u32, alive_at: Millis) -> Option<Millis> {
+        let is_latest = self.entries[index].summary.is_some_and(|summary| summary.process.boot == boot);
+        is_latest.then_some(alive_at).or_else(|| self.displaced_times.get(&(index, boot)).copied())
+    }
+
+    /// Gives the repeated summaries the table's next `revision`, and returns their members.
+    pub(super) fn repeat_summaries(&mut self, revision: u64) -> impl Iterator<Item = usize> {
+        self.repeated.keys().for_each(|index| self.entries[*index].revision = revision);
+        self.repeated.keys().copied()
+    }
+
+    pub(super) fn remove_expired_entries(&mut self, now: Millis) {
+        self.repeated.retain(|_, ends_at| now < *ends_at);
+        self.displaced_times.retain(|_, time| now < *time + MAX_AGE);
+    }
+
+    /// Records that a heartbeat with `summary` replaces one of `previous_time`.
+    fn observe_replacement(&mut self, index: usize, summary: Option<Summary>, previous_time: Millis, now: Millis) {
+        let (entry, process) = (self.entries[index], summary.map(|summary| summary.process));
+        if process.zip(entry.incarnation).is_some_and(|(process, previous)| process.incarnation != previous) {
+            self.repeated.insert(index, now + MAX_AGE);
+        }
+        if let Some(previous) = entry.summary.map(|summary| summary.process.boot)
+            && process.is_none_or(|process| process.boot != previous)
+        {
+            self.displaced_times.insert((index, previous), previous_time);
+        }
     }
 
     /// Takes the tag and the summary of a heartbeat of `time`. Unless that is after the `previous_time` of its member, it
@@ -100,6 +145,7 @@ impl SummaryTable {
             is_newer
         };
         if is_new {
+            self.observe_replacement(index, summary, previous_time, now);
             self.set_summary(index, tag, summary, revision);
             self.changes.push((OwnerIndex(index as u16), previous_time));
         }

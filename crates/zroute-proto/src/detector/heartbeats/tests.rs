@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::network::MAX_DATAGRAM_BYTES;
-use crate::wire::{Datagram, NamedAge};
+use crate::wire::{Datagram, NamedAge, ProcessId};
 
 const STEP: Duration = millis(10);
 const ROUND_INTERVAL_MS: u128 = 500;
@@ -342,4 +342,32 @@ fn heartbeats_in_flight_count_whichever_end_has_purged_a_member() {
         assert!((20..40).all(|member| line.get_lag(1, member) < millis(600)));
         assert!((2..20).all(|member| line.get_lag(1, member) == Duration::MAX));
     }
+}
+
+#[test]
+fn new_process_with_the_tag_of_its_predecessor_is_noticed_although_its_first_summary_is_lost() {
+    let mut line = Line::new(2, 3, REGULAR);
+    line.run_for(millis(1100));
+    let first_incarnation = line.summary.process.incarnation;
+    for (incarnation, is_lost) in [(first_incarnation, false), (7, true), (7, false)] {
+        let process = ProcessId { incarnation, ..line.summary.process };
+        line.add_remote_tags(2, 3, Some(Summary { process, ..line.summary }));
+        line.run_for(millis(400));
+        line.packets.retain(|_| !is_lost);
+        line.run_for(millis(100));
+    }
+    let summary = line.nodes[1].table.summaries.get_summary(get_index(1, 2).0.into());
+    assert_eq!(summary.map(|summary| summary.process.incarnation), Some(7));
+}
+
+/// K752: a node keeps one heartbeat for each name.
+#[test]
+#[should_panic(expected = "the second process is overlooked")]
+fn stop_of_a_second_process_is_noticed_although_its_heartbeat_is_no_newer() {
+    let mut line = Line::new(1, 2, REGULAR);
+    line.add_remote_heartbeats(1, 2);
+    assert_eq!(line.nodes[0].take_summary_changes().count(), 1);
+    line.summary = Summary { process: ProcessId { boot: 0, incarnation: 7 }, stop_count: 1, ..line.summary };
+    line.add_remote_heartbeats(1, 2);
+    assert_eq!(line.nodes[0].take_summary_changes().count(), 1, "the second process is overlooked");
 }

@@ -243,6 +243,7 @@ impl ReplicaStore {
         ids.insert(id);
         let record = LinkRecord {
             lock_id: None,
+            uptime_s: 0,
             superseded_incarnations: Vec::new(),
             node,
             region: region_name,

@@ -1,6 +1,6 @@
 //! Changes that arrived late or never.
 
-use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation};
 use zroute_table::State;
 
 use crate::support::{
@@ -248,5 +248,46 @@ fn repair_of_an_invalid_transaction_waits_for_no_paused_neighbor_in_the_region()
             let has_stop = |simulation: &Simulation| simulation.get_routed_keys(hosts[3], owner) == [1];
             simulation.wait_until(seconds(1.2), has_stop).map(drop)
         })
+    })
+}
+
+/// Kills the neighbors of a leaf for which `is_killed` holds, and checks the time that its next stop takes.
+fn stop_after_deaths_of_neighbors(is_killed: fn(&HostIndex) -> bool) -> TestResult {
+    [0.0, 0.002, 0.1, 0.5].into_iter().try_for_each(|delay_seconds| {
+        run_scenario(&[("nrt", 12), ("syd", 4), ("ams", 3)], |simulation| {
+            simulation.run_for(seconds(6.0))?;
+            let owner = list_ranked_hosts(simulation, 0)[11];
+            let hosts = Vec::from_iter(simulation.get_neighbors(owner).into_iter().filter(is_killed));
+            simulation.apply_to_hosts(&hosts, Action::Kill)?;
+            simulation.run_for(seconds(delay_seconds))?;
+            simulation.stop_instance(owner, 0)?;
+            simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(owner, &[1])).map(drop)
+        })
+    })
+}
+
+#[test]
+fn stop_arrives_in_time_although_all_uplinks_of_its_owner_die() -> TestResult {
+    stop_after_deaths_of_neighbors(|host| *host < 12)
+}
+
+/// K356: the owner has no link until it has found the previous ones silent.
+#[test]
+#[should_panic(expected = "the condition does not hold after 2s")]
+fn stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die() {
+    stop_after_deaths_of_neighbors(|_| true).unwrap();
+}
+
+#[test]
+fn writes_of_three_faulty_owners_on_one_path_arrive_in_time() -> TestResult {
+    run_scenario(&[("nrt", 6), ("syd", 4), ("ams", 3)], |simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let [near, far] = [0, 2].map(|region| list_ranked_hosts(simulation, region));
+        let owners = [near[5], near[0], far[0]];
+        simulation.apply_to_hosts(&owners, Action::InvalidateNextTransaction)?;
+        owners.iter().try_for_each(|&owner| simulation.stop_instance(owner, 0).map(drop))?;
+        let has_arrived =
+            |simulation: &Simulation| owners.iter().all(|&owner| simulation.is_routed_everywhere(owner, &[1]));
+        simulation.wait_until(seconds(2.0), has_arrived).map(drop)
     })
 }

@@ -188,17 +188,34 @@ fn running_instances_stay_routed_however_often_a_start_is_interrupted() {
 }
 
 #[test]
-fn running_instances_stay_routed_through_a_start_without_a_table_in_a_minority() {
+fn running_instances_stay_routed_through_a_start_without_a_table_in_a_bare_majority() -> TestResult {
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.isolate_hosts(0, &[OBSERVER, OWNER, 2])?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        for _ in 0..6000 {
+            simulation.run_for(seconds(0.01))?;
+            assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn rows_of_a_start_without_a_table_in_a_minority_are_routed_once_a_majority_has_answered() -> TestResult {
     run_scenario(&[("nrt", 5)], |simulation| {
         simulation.isolate_hosts(0, &[OBSERVER, OWNER])?;
         simulation.apply_action(Action::Kill(OWNER))?;
         simulation.apply_action(Action::DeleteTable(OWNER))?;
         simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
         simulation.run_for(seconds(60.0))?;
-        assert_eq!(simulation.get_routed_keys(OBSERVER, OWNER), INITIAL_KEYS, "the running instances are unrouted");
-        Ok(())
+        assert_eq!(simulation.get_conflicting_keys(OBSERVER, OWNER), INITIAL_KEYS);
+        simulation.apply_to_hosts(&[3, 4], Action::Kill)?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        let is_routed = |simulation: &Simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS);
+        simulation.wait_until(seconds(15.0), is_routed).map(drop)
     })
-    .unwrap();
 }
 
 /// The witness has the link record of a start in one boot, and then fetches an epoch of the next boot.

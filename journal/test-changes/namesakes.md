@@ -1,0 +1,8 @@
+# Changed tests: copies and the original disk
+
+| Test | Before | After | Reason |
+| --- | --- | --- | --- |
+| `running_instances_stay_routed_through_a_start_without_a_table_in_a_minority` | The rows stay routed among 2 of 5 members | `..._in_a_bare_majority` asserts that among 3 of 5, every 10 ms. `rows_of_a_start_without_a_table_in_a_minority_are_routed_once_a_majority_has_answered` asserts conflicts among 2 of 5, and their end | That start has the inputs of a snapshot's, which routed a stopped instance (K13) |
+| The simulator's checker of conflicts | A start on its own disk in a minority may have unverified rows, unless it has regional witnesses | Also with them | The same. The other checkers still exempt no such start |
+| `several_namesakes_keep_original_unrouted.py` | `open` | `fixed` | K11 |
+| `snapshot_in_minority_routes_stopped_instance.py` | `open` | `fixed` | K13 |
