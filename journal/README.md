@@ -74,6 +74,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [simulation](design/simulation.md) | The deterministic simulator and its checkers |
+| [simulated-cpu-time](design/simulated-cpu-time.md) | Charging a small simulated fleet the CPU time of a large one |
 | [causal-oracle](design/causal-oracle.md) | The checks of forked histories, and reverted hosts |
 | [restored-memory](design/restored-memory.md) | Virtual machines that are reverted or copied with their memory |
 | [continuous-integration](design/continuous-integration.md) | The stages of `.ci/run`, and the build profiles |

@@ -24,6 +24,7 @@ mod simulation;
 mod topology;
 mod trace;
 mod view;
+mod work;
 mod workload;
 
 pub use action::Action;

@@ -1,19 +1,13 @@
 //! The CPU time of a host's protocol thread, and the socket buffer that fills while the thread is busy.
-//!
-//! The costs are those of real agents; `journal/design/overload.md` has the calibration.
 
 use std::time::Duration;
 
+use strum::{EnumCount, IntoEnumIterator};
 use zroute_proto::Node;
 
 use crate::network::Input;
+use crate::work::{Work, WorkCounts};
 
-/// A wake-up and one iteration of the protocol loop.
-const STEP_COST: Duration = Duration::from_micros(30);
-const RECEIVED_PACKET_COST: Duration = Duration::from_micros(3);
-const SENT_PACKET_COST: Duration = Duration::from_micros(5);
-/// Validating, forwarding and applying one change, or merging one entry of a snapshot.
-const CHANGE_COST: Duration = Duration::from_nanos(2200);
 /// Linux charges a socket buffer this much for each datagram, besides its payload.
 const DATAGRAM_BUFFER_OVERHEAD_BYTES: usize = 800;
 
@@ -27,10 +21,13 @@ pub(crate) struct Processor {
     pub(crate) min_stall: Duration,
     socket_buffer_bytes: usize,
     buffered_bytes: usize,
-    /// The packets that the current step has read.
-    read_packet_count: usize,
-    /// The node's count of changes after the previous step.
-    change_count: u64,
+    /// Multiplies the cost of the work that grows with the number of members.
+    pub(crate) member_factor: f64,
+    /// The work for the inputs that the current step has read.
+    step_work: WorkCounts,
+    /// What the node's counters showed after the previous step.
+    counters: WorkCounts,
+    work_times: [Duration; Work::COUNT],
     /// The CPU time used so far.
     pub(crate) used_time: Duration,
     pub(crate) dropped_datagram_count: u64,
@@ -49,11 +46,18 @@ impl Processor {
             min_stall: Duration::ZERO,
             socket_buffer_bytes,
             buffered_bytes: 0,
-            read_packet_count: 0,
-            change_count: 0,
+            member_factor: 0.0,
+            step_work: WorkCounts::default(),
+            counters: WorkCounts::default(),
+            work_times: Default::default(),
             used_time: Duration::ZERO,
             dropped_datagram_count: 0,
         }
+    }
+
+    /// Makes the work that `node` has done so far free.
+    pub(crate) fn skip_past_work(&mut self, node: &Node) {
+        self.counters = WorkCounts::read_counters(node);
     }
 
     /// Returns whether `input` fits in the socket buffer.
@@ -70,7 +74,12 @@ impl Processor {
 
     /// Records the inputs that a step reads.
     pub(crate) fn begin_step<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        self.read_packet_count = inputs.map(Input::count_packets).sum();
+        for input in inputs {
+            self.step_work[Work::ReceivedPacket] += input.count_packets();
+            if self.member_factor > 0.0 {
+                self.step_work.add_member_work(input);
+            }
+        }
     }
 
     /// Returns how long the step takes. `unread_inputs` stay in the socket buffer.
@@ -81,16 +90,22 @@ impl Processor {
         unread_inputs: impl Iterator<Item = &'a Input>,
     ) -> Duration {
         self.buffered_bytes = unread_inputs.map(get_buffered_size).sum();
-        let counters = node.get_counters().into_iter();
-        let counters = counters.filter(|counter| matches!(counter.name, "applied_changes" | "merged_entries"));
-        let change_count: u64 = counters.map(|counter| counter.value).sum();
-        // A restart resets the counters.
-        let new_change_count = change_count.saturating_sub(std::mem::replace(&mut self.change_count, change_count));
-        let cost = STEP_COST
-            + RECEIVED_PACKET_COST * self.read_packet_count as u32
-            + SENT_PACKET_COST * sent_packet_count as u32
-            + CHANGE_COST * new_change_count as u32;
-        self.used_time += cost;
-        cost.div_f64(self.core_share)
+        let (mut counts, counters) = (std::mem::take(&mut self.step_work), WorkCounts::read_counters(node));
+        counts.add_increase(&std::mem::replace(&mut self.counters, counters), &counters);
+        (counts[Work::Step], counts[Work::SentPacket]) = (1, sent_packet_count);
+        let mut step_time = Duration::ZERO;
+        for work in Work::iter().filter(|work| counts[*work] > 0) {
+            let time = work.get_cost() * counts[work] as u32;
+            let time = if work.grows_with_members() { time.mul_f64(self.member_factor) } else { time };
+            self.work_times[work as usize] += time;
+            step_time += time;
+        }
+        self.used_time += step_time;
+        step_time.div_f64(self.core_share)
+    }
+
+    /// Returns the CPU time of each kind of work since the last call.
+    pub(crate) fn take_work_times(&mut self) -> [Duration; Work::COUNT] {
+        std::mem::take(&mut self.work_times)
     }
 }

@@ -12,12 +12,13 @@ use rand::{RngExt, SeedableRng};
 use zroute_proto::{ChangeSetBuilder, Node, Write};
 use zroute_table::State;
 
+use super::cpu::{CpuOptions, take_cpu_report};
 use super::driver::{Driver, KEYS_PER_OWNER};
 use super::propagation::{Propagation, PropagationRecorder};
 use super::traffic::TrafficMeter;
 use super::{
-    CONVERGENCE_LIMIT, DEATH_LIMIT, REGION_BITS_PER_SECOND, SETTLING_TIME, TIME_STEP, count_routable_members,
-    measure_start, wait_for_convergence,
+    CONVERGENCE_LIMIT, DEATH_LIMIT, REGION_BITS_PER_SECOND, SETTLING_TIME, TIME_STEP, configure_rank_order,
+    count_routable_members, measure_ordered_start, measure_start, wait_for_convergence,
 };
 use crate::fleet::Fleet;
 use crate::{FleetOptions, HostIndex, LinkEffect, LinkFault, REFERENCE_REGION_COUNT, Random, Topology};
@@ -50,9 +51,15 @@ pub struct HealOptions {
     /// Seed of all random choices.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Starts the nodes from the hubs down, which takes less time to simulate.
+    #[arg(long)]
+    pub rank_order: bool,
     /// Prints the fleet's state to standard error twice per virtual second.
     #[arg(long)]
     pub progress: bool,
+    /// The CPU time that each node is charged from the heal on.
+    #[command(flatten)]
+    pub cpu: CpuOptions,
 }
 
 /// The results of [`measure_heal`].
@@ -95,6 +102,7 @@ fn measure_restarts(driver: &mut Driver, restart_count: usize) -> anyhow::Result
     let mut hosts = sample(&mut driver.random, host_count, restart_count).into_vec();
     hosts.iter().for_each(|&host| driver.fleet.end_process(host, false));
     driver.run_for(2 * SETTLING_TIME)?;
+    take_cpu_report(&mut driver.fleet);
     hosts.iter().try_for_each(|&host| driver.start_process(host))?;
     let (start, mut times) = (driver.fleet.now, Vec::new());
     while !hosts.is_empty() {
@@ -117,7 +125,12 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         Fleet::new(&FleetOptions { time_step: Some(TIME_STEP), ..FleetOptions::new(options.seed, topology.clone()) });
     let mut driver = Driver::new(fleet, Random::seed_from_u64(!options.seed), options.progress);
     report(format!("{options:?}; all figures are simulated"));
-    report(format!("cold start: {:.1?}", measure_start(&mut driver, Duration::from_secs(1))?));
+    if options.rank_order {
+        let hosts = configure_rank_order(&mut driver.fleet);
+        measure_ordered_start(&mut driver, Duration::from_secs(1), hosts)?;
+    } else {
+        report(format!("cold start: {:.1?}", measure_start(&mut driver, Duration::from_secs(1))?));
+    }
     let owners = sample(&mut driver.random, host_count, host_count.min(FRESH_OWNER_COUNT)).into_vec();
     for &owner in &owners {
         (0..KEYS_PER_OWNER).try_for_each(|key| driver.write_row(owner, key))?;
@@ -143,6 +156,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     driver.run_for(SETTLING_TIME + remainder)?;
 
     driver.fleet.network.faults.remove(0);
+    options.cpu.attach_processors(&mut driver.fleet);
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     (driver.recorder, driver.fleet.meter) = (Some(PropagationRecorder::default()), Some(TrafficMeter::default()));
     let (start, mut heal_times) = (driver.fleet.now, [None; 2]);
@@ -167,6 +181,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     }
     let meter = driver.fleet.meter.take().unwrap_or_default();
     report(meter.to_string());
+    take_cpu_report(&mut driver.fleet).map(&mut report);
     let missed_counts = [outside.len(), inside.len() * (topology.get_region_count() - 1)];
     let row_copies =
         [0, 1].map(|side| meter.entry_counts[side] as f64 / (missed_counts[side] * owner_row_count) as f64);
@@ -189,6 +204,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     let restart_times = measure_restarts(&mut driver, options.restarts.into())?;
     if !restart_times.is_empty() {
         report(format!("restarts: {restart_times:.2?}"));
+        take_cpu_report(&mut driver.fleet).map(&mut report);
     }
     let heal_time = heal_times.into_iter().flatten().max().unwrap_or_default();
     Ok(HealReport { heal_time, propagation, row_copies, record_count, restart_times })

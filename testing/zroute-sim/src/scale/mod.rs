@@ -1,9 +1,10 @@
 //! Measures a large fleet on the reference topology: cold start, propagation, traffic, deaths and a heal.
 //!
 //! All times are virtual. They include network delay, batching and timeouts, and CPU time only in
-//! [`measure_overload`].
+//! [`measure_overload`] or with [`CpuOptions`].
 
 mod bulk;
+mod cpu;
 mod driver;
 mod failover;
 mod heal;
@@ -24,6 +25,8 @@ use rand::seq::index::sample;
 use zroute_proto::{Node, NodeId, Tuning};
 
 pub use self::bulk::{BulkOptions, BulkReport, measure_bulk_write};
+pub use self::cpu::CpuOptions;
+use self::cpu::take_cpu_report;
 use self::driver::Driver;
 pub use self::failover::{FailoverOptions, FailoverReport, Failure, measure_failover};
 pub use self::heal::{HealOptions, HealReport, measure_heal};
@@ -101,6 +104,9 @@ pub struct ScaleOptions {
     /// Flooding parameters as KEY=VALUE,..., as for the agent.
     #[arg(long)]
     pub tuning: Option<Tuning>,
+    /// The CPU time that each node is charged.
+    #[command(flatten)]
+    pub cpu: CpuOptions,
 }
 
 /// Packets and bytes per second that a node sends and receives.
@@ -281,6 +287,7 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     let owners = sample(&mut driver.random, host_count, host_count.min(options.owners.into())).into_vec();
     report(format!("{options:?}; all figures are simulated"));
 
+    options.cpu.attach_processors(&mut driver.fleet);
     let start_period = Duration::from_secs(options.start_seconds);
     driver.fleet.meter = options.progress.then(TrafficMeter::default);
     let cold_start_time = if options.rank_order {
@@ -292,9 +299,12 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     };
     driver.fleet.meter.take().inspect(|meter| eprintln!("{:10}{meter}", "delivered"));
     report(format!("cold start: {cold_start_time:.1?}"));
+    take_cpu_report(&mut driver.fleet).map(&mut report);
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     driver.run_for(SETTLING_TIME)?;
+    take_cpu_report(&mut driver.fleet);
     let idle_traffic = measure_traffic(&mut driver, |driver| driver.run_for(IDLE_PERIOD))?;
+    take_cpu_report(&mut driver.fleet).map(|line| format!("{IDLE_PERIOD:?} idle, {line}")).map(&mut report);
     report(format!("idle: {idle_traffic}; {:.2} kB/s of heartbeats received", idle_traffic.heartbeat_bytes / 1e3));
 
     let initial_deaths: Vec<u64> = (0..host_count).map(|host| driver.count_deaths(host)).collect();
@@ -339,9 +349,11 @@ pub fn measure_fleet(options: &ScaleOptions, mut report: impl FnMut(&str)) -> an
     driver.run_for(SETTLING_TIME)?;
 
     driver.fleet.network.faults.remove(0);
+    take_cpu_report(&mut driver.fleet);
     let now = driver.fleet.now;
     let heal_time = wait_for_convergence(&mut driver, now, host_count - 1)?;
     report(format!("heal: {heal_time:.1?}"));
+    take_cpu_report(&mut driver.fleet).map(&mut report);
     for &host in inside.iter().chain(&outside) {
         let (deaths, expected) = (driver.count_deaths(host) - initial_deaths[host], host_count - get_own_count(host));
         ensure!(deaths == expected as u64, "n{host} declared {deaths} deaths, expected {expected}");

@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use zroute_proto::Node;
 use zroute_proto::wire::Phase;
 
+use super::cpu::{CpuOptions, SOCKET_BUFFER_BYTES, take_cpu_report};
 use super::driver::Driver;
 use super::failover::{Failure, select_hosts};
 use super::overload::parse_core_share;
@@ -22,7 +23,6 @@ use crate::{FleetOptions, HostIndex, REFERENCE_REGION_COUNT, Random, Topology};
 
 const TIME_STEP: Duration = Duration::from_millis(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 /// The load continues this long after the last node is routed, while surplus links close.
 const LEAD_OUT_TIME: Duration = Duration::from_secs(2);
 
@@ -45,11 +45,14 @@ pub struct RestartOptions {
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(0..3_600_000))]
     pub start_ms: u64,
     /// The fraction of a core that each restarted agent gets.
-    #[arg(long, default_value_t = 1.0, value_parser = parse_core_share)]
+    #[arg(long, default_value_t = 1.0, value_parser = parse_core_share, conflicts_with = "emulated_nodes")]
     pub core_share: f64,
     /// Seed of all random choices.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// The CPU time that each node is charged.
+    #[command(flatten)]
+    pub cpu: CpuOptions,
 }
 
 /// The results of one restart. Times count from the start of the first agent.
@@ -65,6 +68,8 @@ pub struct RestartReport {
     pub propagation: Propagation,
     /// Link records that the fleet issued meanwhile.
     pub record_count: u64,
+    /// The CPU time until `routed_time`, of the nodes that are charged any.
+    pub cpu_report: String,
 }
 
 fn get_median_and_maximum(mut times: Vec<Duration>) -> [Duration; 2] {
@@ -78,6 +83,7 @@ fn measure_failure(driver: &mut Driver, failure: Failure, options: &RestartOptio
     hosts.iter().for_each(|&host| driver.fleet.end_process(host, false));
     driver.run_load(&owners, options.rate, Duration::from_secs(options.downtime_seconds))?;
 
+    take_cpu_report(&mut driver.fleet);
     driver.recorder = Some(PropagationRecorder::excluding(&hosts));
     let (start, initial_record_count) = (driver.fleet.now, driver.sum_counter("issued_records"));
     let ids: Vec<_> = hosts.iter().map(|&host| get_node_id(host)).collect();
@@ -90,7 +96,9 @@ fn measure_failure(driver: &mut Driver, failure: Failure, options: &RestartOptio
     while batches.len() > 0 || !driver.check_all_nodes(has_recovered) {
         ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "not routed within {CONVERGENCE_LIMIT:?}");
         for &host in batches.next().unwrap_or_default() {
-            driver.fleet.hosts[host].processor = Some(Processor::new(options.core_share, SOCKET_BUFFER_BYTES));
+            if options.cpu.emulated_nodes.is_none() {
+                driver.fleet.hosts[host].processor = Some(Processor::new(options.core_share, SOCKET_BUFFER_BYTES));
+            }
             driver.start_process(host)?;
         }
         driver.run_load(&owners, options.rate, POLL_INTERVAL)?;
@@ -102,7 +110,7 @@ fn measure_failure(driver: &mut Driver, failure: Failure, options: &RestartOptio
             times.extend(pending_hosts.extract_if(.., has_reached).map(|_| driver.fleet.now - start));
         }
     }
-    let routed_time = driver.fleet.now - start;
+    let (routed_time, cpu_report) = (driver.fleet.now - start, take_cpu_report(&mut driver.fleet));
     driver.run_load(&owners, options.rate, LEAD_OUT_TIME)?;
     driver.run_for(SETTLING_TIME)?;
     wait_for_convergence(driver, start, topology.get_host_count())?;
@@ -113,6 +121,7 @@ fn measure_failure(driver: &mut Driver, failure: Failure, options: &RestartOptio
         routed_time,
         propagation: driver.recorder.take().unwrap_or_default().summarize(&topology),
         record_count: driver.sum_counter("issued_records") - initial_record_count,
+        cpu_report: cpu_report.unwrap_or_default(),
     })
 }
 
@@ -124,15 +133,17 @@ pub fn measure_restart(options: &RestartOptions, mut report: impl FnMut(&str)) -
     let hosts = configure_rank_order(&mut driver.fleet);
     measure_ordered_start(&mut driver, Duration::from_secs(1), hosts)?;
     driver.run_for(SETTLING_TIME)?;
+    options.cpu.attach_processors(&mut driver.fleet);
     report(&format!("{options:?}; all figures are simulated"));
     let measure = |&failure| {
         let result = measure_failure(&mut driver, failure, options)?;
-        let RestartReport { epoch_times, ready_times, routed_time, propagation, record_count } = &result;
+        let RestartReport { epoch_times, ready_times, routed_time, propagation, record_count, cpu_report } = &result;
         let Propagation { p99, maximum, .. } = propagation;
         report(&format!(
             "{failure:?}: median and maximum until the epoch {epoch_times:.1?}, until ready {ready_times:.1?}; \
              all routed after {routed_time:.1?}; others' p99 {p99:.0?}, maximum {maximum:.0?}; {record_count} records"
         ));
+        report(cpu_report);
         Ok(result)
     };
     options.failures.iter().map(measure).collect()
