@@ -90,7 +90,7 @@ Most of them no longer failed on the published commit, since its rebase had chan
 | 9204579 | The owner has no link to a copy of a hub, which is the parent of a third node. That node gets no change, and masks the owner | **Open** |
 | 9303935 | A copy wrote while the original started from a backup, whose unverified rows then included those writes | An error of the checker |
 | 9403784 | After a long pause, a node reads a summary of an abandoned run from its socket buffer, and masks the owner 4.5 s later. That is the timeout of an earlier process's summary | **Open.** Next to try: the owner's answer drops such summaries |
-| 9501012 | Peers ignore a delete under a dot that two reverts have reused | **Open:** [K706](../bugs/identity/k706-delete-under-a-reused-dot.md) |
+| 9501012 | Peers ignore a delete under a dot that two reverts have reused | [K706](../bugs/identity/k706-delete-under-a-reused-dot.md), fixed |
 
 The last three are the only failures of 7,587 new seeds of up to 7 hosts with both faults, on three successive builds.
 

@@ -29,3 +29,5 @@ Each was needed, and each exempted more than its reason covers.
 | Checker of conflicts | The unverified rows of a start without a table include the writes of another host of that name | Looser. That start cannot verify them either (9303935). All other conditions stay |
 | `write_after_a_revert_is_not_superseded_*` | The abandoned run starts and deletes the row whose version is reused | It passed without its fix, since the abandoned stop stayed in the digest. It fails now |
 | `delete_after_a_revert_unroutes_*` | It has two distant hosts, and asserts that the peer lacks the reused version | It never checked that state. It still passes without the rule, which the unit test `delete_after_a_revert_makes_a_conflict_*` guards |
+| `delete_after_a_revert_unroutes_*` | Deleted | It could not fail for its cause: the peer fetches the delete before the owner merges. The unit test above guards the rule |
+| `delete_after_two_reverts_unroutes_*` | No longer an expected failure. It shares its scenario with a new test | K706 is fixed. The assertions are unchanged |

@@ -7,7 +7,7 @@
 //! Deletes after a merge of histories do not count against the tombstones before it. Dropping one of those would make
 //! conflicts of the other history's rows, long after the merge has shown that they are none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,7 +23,7 @@ pub const KEPT_TOMBSTONE_COUNT: usize = 64;
 const MAX_UNINDEXED_COUNT: usize = 4 * KEPT_TOMBSTONE_COUNT;
 
 /// The hash of a deleted instance id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl KeyHash {
@@ -46,6 +46,12 @@ pub struct WriterDeletes {
     pub replacement: u64,
     /// The key of each delete, by version.
     pub tombstones: BTreeMap<u64, KeyHash>,
+}
+
+impl WriterDeletes {
+    fn iter_tombstones(&self) -> impl Iterator<Item = (Dot, KeyHash)> {
+        self.tombstones.iter().map(|(version, key)| (self.writer.get_dot(*version), *key))
+    }
 }
 
 type TombstoneIndex = HashMap<KeyHash, SmallVec<[Dot; 1]>>;
@@ -94,9 +100,12 @@ impl Deletes {
     }
 
     fn iter_tombstones(&self) -> impl Iterator<Item = (Dot, KeyHash)> {
-        self.writers.iter().flat_map(|deletes| {
-            deletes.tombstones.iter().map(|(version, key)| (deletes.writer.get_dot(*version), *key))
-        })
+        self.writers.iter().flat_map(WriterDeletes::iter_tombstones)
+    }
+
+    /// Iterates over the tombstones above [`WriterDeletes::forgotten`], on which replicas with equal dots agree.
+    pub(crate) fn iter_unforgotten(&self) -> impl Iterator<Item = (Dot, KeyHash)> {
+        self.iter_tombstones().filter(|(dot, _)| dot.version > self.get_forgotten(dot.writer))
     }
 
     /// Returns the deletes of `id`. Those whose versions are at most `min_version` may be left out.
@@ -152,8 +161,20 @@ impl Deletes {
         let deletes = self.get_or_insert_writer(other.writer);
         deletes.forgotten = deletes.forgotten.max(other.forgotten);
         deletes.replacement = deletes.replacement.max(other.replacement);
-        let tombstones = other.tombstones.iter().map(|(version, key)| (other.writer.get_dot(*version), *key));
-        tombstones.filter(|(dot, _)| !seen.contains(*dot)).for_each(|(dot, key)| self.insert_tombstone(dot, key));
+        other
+            .iter_tombstones()
+            .filter(|(dot, _)| !seen.contains(*dot))
+            .for_each(|(dot, key)| self.insert_tombstone(dot, key));
+    }
+
+    /// Forgets each delete among `common_dots` that `others` lacks or has with another key, and the reverse.
+    ///
+    /// Such a dot was [reused](crate::data::forks), so its key is unknown. The registers of `others` must be joined.
+    pub(crate) fn forget_mismatches(&mut self, others: &[WriterDeletes], common_dots: &DotSet) {
+        let is_compared = |(dot, _): &(Dot, KeyHash)| common_dots.contains(*dot);
+        let own = BTreeSet::from_iter(self.iter_tombstones().filter(is_compared));
+        let other = BTreeSet::from_iter(others.iter().flat_map(WriterDeletes::iter_tombstones).filter(is_compared));
+        own.symmetric_difference(&other).for_each(|(dot, _)| self.insert_forgotten(*dot));
     }
 
     /// Returns all registers, and the tombstones that are not `seen`.

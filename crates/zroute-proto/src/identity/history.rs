@@ -16,7 +16,7 @@ use super::lineage::{Fork, Lineage, WriterRecord};
 use super::removal::Removal;
 use super::settings::{SettingEntry, SettingKey, Settings};
 use crate::data::label::is_label;
-use crate::encoding::encode_into;
+use crate::encoding::{encode_into, hash_pair};
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_WRITERS, VERSION_LIMIT};
 
 /// The part of a `History` that a receiver may lack.
@@ -277,6 +277,10 @@ impl History {
     /// Adds the deletes and the settings of `delta`.
     pub(crate) fn insert_entries(&mut self, delta: &HistoryDelta) {
         delta.deletes.iter().for_each(|deletes| self.deletes.join(deletes, &self.seen));
+        if self.lineage.is_forked() {
+            let common_dots = delta.described.difference(&delta.described.difference(&self.seen));
+            self.deletes.forget_mismatches(&delta.deletes, &common_dots);
+        }
         delta.settings.iter().for_each(|entry| self.insert_setting(entry.clone()));
         self.update_possibly_deleted();
     }
@@ -563,7 +567,10 @@ impl History {
         let Some(rare) = &self.exceptions else { return 0 };
         let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.possibly_deleted_repeats);
         let is_default = registers.0.is_none() && registers.1.is_empty() && registers.2.is_empty();
-        if is_default { 0 } else { xxh3_64(&encode_into(Vec::new(), &registers)) as u32 }
+        let hash = if is_default { 0 } else { xxh3_64(&encode_into(Vec::new(), &registers)) };
+        // Only in a forked history does a tombstone decide the standing of a row that remains.
+        let tombstones = self.lineage.is_forked().then(|| self.deletes.iter_unforgotten()).into_iter().flatten();
+        tombstones.fold(hash, |hash, (dot, key)| hash_pair(hash ^ dot.version, key.0)) as u32
     }
 
     /// Returns the records that are not `seen` and the legacy registers, which suffice for [`Self::insert_writers`].

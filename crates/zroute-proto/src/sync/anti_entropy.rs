@@ -50,6 +50,7 @@ fn hash_head(member: &OwnerState) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OwnHeadDiffers {
     Dots,
+    /// The rows, or possibly the tombstones of a forked history.
     Rows,
     Registers,
 }
@@ -302,7 +303,8 @@ impl Synchronizer {
                 && !member.is_partly_applied()
             {
                 if index == cx.env.own_index {
-                    return Some(if has_other_rows { OwnHeadDiffers::Rows } else { OwnHeadDiffers::Registers });
+                    let compares_rows = has_other_rows || replica.history.get_lineage().is_forked();
+                    return Some(if compares_rows { OwnHeadDiffers::Rows } else { OwnHeadDiffers::Registers });
                 }
                 self.start_repair(cx, index, cx.links.get(connection)?.peer?.id, has_other_rows);
             }

@@ -46,6 +46,9 @@ impl Synchronizer {
             cx.env.reject(Some(owner), error, &[]);
             cx.replicas.verify_entries(cx.env, index);
             self.drain_replica_events(cx);
+        }
+        // The register hash of a forked history covers tombstones, which only the owner's query for all rows returns.
+        if has_other_rows || cx.replicas[index].replica.history.get_lineage().is_forked() {
             self.send_routed(cx, &[owner], Payload::Diverged);
         }
         let seen = cx.replicas[index].replica.get_seen().clone();

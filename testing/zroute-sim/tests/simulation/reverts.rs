@@ -193,35 +193,6 @@ fn drain_of_the_snapshot_yields_to_the_abandoned_undrain() -> TestResult {
     })
 }
 
-/// The peer misses the abandoned version that the delete reuses, and has a higher one of its key.
-#[test]
-fn delete_after_a_revert_unroutes_a_higher_version_of_the_abandoned_run() -> TestResult {
-    for has_vm_generation in [true, false] {
-        let configure = |options: &mut FleetOptions| options.has_vm_generation = has_vm_generation;
-        run_configured_scenario(&[("syd", 1), ("ams", 1)], 4, configure, |simulation| {
-            simulation.apply_action(Action::SnapshotHost(OWNER))?;
-            simulation.isolate_hosts(0, &[OWNER])?;
-            simulation.commit_write(OWNER, ClientWrite::set_state([5], State::Starting))?;
-            simulation.run_for(seconds(0.1))?;
-            simulation.apply_action(Action::RemoveLinkFault(0))?;
-            simulation.start_instance(OWNER, 0)?;
-            let version = simulation.find_row(OWNER, OWNER, 0).map(|row| row.version);
-            simulation.wait_until(seconds(1.0), |simulation| {
-                simulation.find_row(0, OWNER, 0).map(|row| row.version) == version
-            })?;
-            simulation.isolate_hosts(0, &[OWNER])?;
-            assert_eq!(simulation.get_held_keys(0, OWNER), INITIAL_KEYS, "the peer has the reused version");
-            simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
-            simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
-            simulation.run_for(seconds(3.0))?;
-            simulation.heal_paths(0)?;
-            assert!(simulation.is_routed_everywhere(OWNER, &[1]));
-            Ok(())
-        })?;
-    }
-    Ok(())
-}
-
 /// Starts a row under the version of an abandoned start, which a later boot of the abandoned run has deleted. With
 /// `restarts_peers`, no process is left whose clock could show the owner that it has lost time.
 fn start_row_that_abandoned_boot_has_deleted(simulation: &mut Simulation, restarts_peers: bool) -> TestResult {
@@ -416,10 +387,9 @@ fn repeated_delete_after_a_revert_unroutes_the_row_of_the_abandoned_run() -> Tes
     })
 }
 
-/// K706. The delete takes the version of the second run's start, which the peers have seen.
-#[test]
-#[should_panic(expected = "Convergence")]
-fn delete_after_two_reverts_unroutes_the_row_of_an_abandoned_writer() {
+/// K706. Host [`OWNER`] is reverted twice to one snapshot. The first run starts key 0 under a new writer, and the other
+/// two assign the same version to `second_write` and `third_write`.
+fn reuse_version_beside_abandoned_writer(second_write: ClientWrite, third_write: ClientWrite) -> TestResult {
     run_scenario(THREE_REGIONS, |simulation| {
         simulation.apply_action(Action::SnapshotHost(OWNER))?;
         simulation.apply_action(Action::Kill(OWNER))?;
@@ -429,13 +399,30 @@ fn delete_after_two_reverts_unroutes_the_row_of_an_abandoned_writer() {
         simulation.start_instance(OWNER, 0)?;
         simulation.run_for(seconds(2.0))?;
         simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
-        simulation.start_instance(OWNER, 2)?;
-        simulation.wait_until(seconds(10.0), |simulation| simulation.find_row(0, OWNER, 2).is_some())?;
+        simulation.commit_write(OWNER, second_write.clone())?;
+        simulation.wait_until(seconds(10.0), |simulation| {
+            simulation.find_row(0, OWNER, 2).is_some() || !simulation.get_routed_keys(0, OWNER).contains(&1)
+        })?;
         simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
-        simulation.commit_write(OWNER, ClientWrite::Changes(vec![(0, None)]))?;
+        simulation.commit_write(OWNER, third_write.clone())?;
         simulation.run_until_converged()?;
         assert!(!simulation.get_routed_keys(0, OWNER).contains(&0), "the deleted row is routed");
         Ok(())
     })
-    .unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+fn delete_after_two_reverts_unroutes_the_row_of_an_abandoned_writer() -> TestResult {
+    reuse_version_beside_abandoned_writer(
+        ClientWrite::set_state([2], State::Running),
+        ClientWrite::Changes(vec![(0, None)]),
+    )
+}
+
+/// The rows never differ, so only the tombstones show that a version was reused.
+#[test]
+fn deletes_of_two_keys_under_one_version_unroute_the_row_of_an_abandoned_writer() -> TestResult {
+    let delete_keys = |key| ClientWrite::Changes(vec![(1, None), (key, None)]);
+    reuse_version_beside_abandoned_writer(delete_keys(5), delete_keys(0))?;
+    reuse_version_beside_abandoned_writer(delete_keys(0), delete_keys(5))
 }
