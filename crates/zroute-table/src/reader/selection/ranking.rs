@@ -40,7 +40,9 @@ const MAX_SAMPLED_ROWS: usize = 64;
 const SAMPLES_PER_ROW: usize = 32;
 /// The rows that are scored in one loop, and those that it requests from memory ahead of the current one.
 const SCAN_BATCH_ROWS: usize = 256;
-const PREFETCH_DISTANCE: usize = 12;
+const PREFETCH_DISTANCE: usize = 16;
+/// The IDs that are copied before the first is hashed, since an unaligned load of a recent store stalls.
+const HASH_BATCH_ROWS: usize = 8;
 
 /// The bits of a score that is not negative, which order as the score does.
 type Score = u64;
@@ -74,8 +76,9 @@ impl Scoring {
 struct LowestRows(BinaryHeap<(Score, Entry)>);
 
 impl LowestRows {
-    fn admits_score(&self, score: f64, limit: usize) -> bool {
-        self.0.len() < limit || self.0.peek().is_some_and(|&(highest, _)| score.to_bits() < highest)
+    /// Returns the score below which a row is among the lowest `limit`.
+    fn get_admission_limit(&self, limit: usize) -> f64 {
+        self.0.peek().filter(|_| self.0.len() >= limit).map_or(f64::INFINITY, |&(highest, _)| f64::from_bits(highest))
     }
 
     fn insert_row(&mut self, score: f64, entry: Entry, limit: usize) {
@@ -119,9 +122,9 @@ fn compute_score(hash: u64, weight: u64) -> f64 {
     -to_uniform(hash).ln() / weight as f64
 }
 
-/// A lower bound of [`compute_score`] without the logarithm, and a close one for the low scores that matter.
-fn estimate_score(hash: u64, weight: u64) -> f64 {
-    (1.0 - to_uniform(hash)) / weight as f64
+/// Compares a lower bound of [`compute_score`] that needs no logarithm, and is close for the low scores that matter.
+fn can_score_below(hash: u64, weight: u64, score: f64) -> bool {
+    1.0 - to_uniform(hash) < score * weight as f64
 }
 
 pub(super) struct Ranking<'a> {
@@ -269,12 +272,16 @@ impl Ranking<'_> {
             queue.push(Reverse((bound.to_bits(), index, owner_hash)));
         }
         while let Some(Reverse((bound, index, owner_hash))) = self.scratch.queue.pop()
-            && self.scratch.region_rows.admits_score(f64::from_bits(bound), limit)
+            && f64::from_bits(bound) < self.scratch.region_rows.get_admission_limit(limit)
         {
+            if let Some(&Reverse((_, next_index, _))) = self.scratch.queue.peek() {
+                self.scratch.groups[next_index].subtree.prefetch(self.snapshot.words);
+            }
             let group = self.scratch.groups[index];
             self.scratch.group_rows.0.clear();
             let owner = group.subtree.owner;
-            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score: f64::INFINITY };
+            let lowest_score = if is_shifted { f64::INFINITY } else { 0.0 };
+            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score };
             self.scratch.pending.clear();
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
                 return Ok(false);
@@ -371,29 +378,43 @@ impl Ranking<'_> {
     fn score_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
         let (words, Scratch { pending, group_rows, metadata, .. }) = (self.snapshot.words, &mut *self.scratch);
         pending.iter().take(PREFETCH_DISTANCE).for_each(|entry| prefetch_record(words, entry.get_offset()));
-        for (index, &entry) in pending.iter().enumerate() {
-            pending.get(index + PREFETCH_DISTANCE).inspect(|next| prefetch_record(words, next.get_offset()));
-            let record = Record::load(words, entry.get_offset())?;
-            if let Scoring::Counted { remaining_count } = scan.scoring {
-                if !self.filter.matches_content(record, metadata)? {
+        let (mut upcoming, mut cutoff) =
+            (pending.iter().skip(PREFETCH_DISTANCE), group_rows.get_admission_limit(scan.limit));
+        let mut copies = [(Entry(0), Label::EMPTY); HASH_BATCH_ROWS];
+        for batch in pending.chunks(HASH_BATCH_ROWS) {
+            let mut copy_count = 0;
+            for &entry in batch {
+                upcoming.next().inspect(|next| prefetch_record(words, next.get_offset()));
+                let record = Record::load(words, entry.get_offset())?;
+                if let Scoring::Counted { remaining_count } = scan.scoring {
+                    if !self.filter.matches_content(record, metadata)? {
+                        continue;
+                    }
+                    *remaining_count = remaining_count.saturating_sub(1);
+                }
+                if self.is_keyed {
+                    record.load_id(&mut copies[copy_count].1)?;
+                }
+                copies[copy_count].0 = entry;
+                copy_count += 1;
+            }
+            for &(entry, ref id) in &copies[..copy_count] {
+                // Only the order of a key must be the same in every table.
+                let hash = if self.is_keyed {
+                    xxh3_64_with_seed(id.as_bytes(), scan.owner_hash)
+                } else {
+                    mix_bits(scan.owner_hash ^ entry.0)
+                };
+                if !can_score_below(hash, entry.get_weight(), cutoff) {
                     continue;
                 }
-                *remaining_count = remaining_count.saturating_sub(1);
-            }
-            // Only the order of a key must be the same in every table.
-            let hash = if self.is_keyed {
-                let mut id = Label::EMPTY;
-                record.load_id(&mut id)?;
-                xxh3_64_with_seed(id.as_bytes(), scan.owner_hash)
-            } else {
-                mix_bits(scan.owner_hash ^ entry.0)
-            };
-            let estimate = estimate_score(hash, entry.get_weight());
-            if estimate < scan.lowest_score {
-                scan.lowest_score = scan.lowest_score.min(compute_score(hash, entry.get_weight()));
-            }
-            if group_rows.admits_score(estimate, scan.limit) && self.filter.matches_row(record, metadata)? {
-                group_rows.insert_row(compute_score(hash, entry.get_weight()), entry, scan.limit);
+                if can_score_below(hash, entry.get_weight(), scan.lowest_score) {
+                    scan.lowest_score = scan.lowest_score.min(compute_score(hash, entry.get_weight()));
+                }
+                if self.filter.matches_row(Record::load(words, entry.get_offset())?, metadata)? {
+                    group_rows.insert_row(compute_score(hash, entry.get_weight()), entry, scan.limit);
+                    cutoff = group_rows.get_admission_limit(scan.limit);
+                }
             }
         }
         pending.clear();
@@ -407,6 +428,6 @@ struct GroupScan<'a> {
     owner_hash: u64,
     scoring: &'a mut Scoring,
     limit: usize,
-    /// Among all rows, matching or not, since the shift's bound is that of their total weight.
+    /// Among all rows, matching or not, since the shift's bound is that of their total weight. Zero without a shift.
     lowest_score: f64,
 }
