@@ -66,6 +66,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [health](design/health.md) | Leases and health checks |
 | [route-table](design/route-table.md) | The table in shared memory |
 | [selection](design/selection.md) | Filters, and the order by key |
+| [hosts-and-policies](design/hosts-and-policies.md) | Hosts, named ports, sleeping apps and policies |
 | [libzroute](design/libzroute.md) | The C interface and the Go package |
 | [upgrade](design/upgrade.md) | Upgrading a fleet across wire versions |
 
