@@ -78,9 +78,15 @@ fn load_chunk(words: Words<'_>, byte_offset: usize, length: usize) -> ReadResult
 /// Returns whether the table has `bytes` at the word `offset`.
 #[inline]
 pub(crate) fn is_stored_at(words: Words<'_>, offset: usize, bytes: &[u8]) -> ReadResult<bool> {
+    is_stored_at_byte(words, offset * WORD_BYTES, bytes)
+}
+
+/// Returns whether the table has `bytes` at `byte_offset`.
+#[inline(always)]
+pub(crate) fn is_stored_at_byte(words: Words<'_>, byte_offset: usize, bytes: &[u8]) -> ReadResult<bool> {
     let mut difference = 0;
     for (index, word) in pack_words(bytes).enumerate() {
-        difference |= word ^ load_chunk(words, (offset + index) * WORD_BYTES, bytes.len() - index * WORD_BYTES)?;
+        difference |= word ^ load_chunk(words, byte_offset + index * WORD_BYTES, bytes.len() - index * WORD_BYTES)?;
     }
     Ok(difference == 0)
 }

@@ -12,7 +12,7 @@ use crate::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MetadataParts, Row, RowSummary, Standing, State,
     WRITER_ID_LIMIT,
     error::ReadResult,
-    label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
+    label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at, is_stored_at_byte},
     shared_memory::{WORD_BYTES, Words},
 };
 
@@ -298,6 +298,12 @@ impl<'a> Record<'a> {
     pub(crate) fn has_app(self, name: &[u8]) -> ReadResult<bool> {
         let SharedText { words, app, .. } = self.load_shared_text()?;
         Ok(app.len() == name.len() && is_stored_at(words, app.start / WORD_BYTES, name)?)
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_id(self, expected: &[u8]) -> ReadResult<bool> {
+        let [_, id, metadata, _] = self.header.get_text_offsets();
+        Ok(metadata - id == expected.len() && is_stored_at_byte(self.words, id, expected)?)
     }
 
     #[inline(always)]

@@ -31,6 +31,7 @@ use crate::{
         random::{mix_bits, reduce_to_range},
         snapshot::{RegionSubtree, Snapshot},
     },
+    shared_memory::{WORD_BYTES, Words},
 };
 
 /// Each seed has its own row count in this range above which scores are shifted, so that no single change moves all keys.
@@ -40,9 +41,10 @@ const MAX_SAMPLED_ROWS: usize = 64;
 const SAMPLES_PER_ROW: usize = 32;
 /// The rows that are scored in one loop, and those that it requests from memory ahead of the current one.
 const SCAN_BATCH_ROWS: usize = 256;
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 24;
 /// The IDs that are copied before the first is hashed, since an unaligned load of a recent store stalls.
 const HASH_BATCH_ROWS: usize = 8;
+const TYPICAL_ID_END_WORD: usize = 7;
 
 /// The bits of a score that is not negative, which order as the score does.
 type Score = u64;
@@ -99,6 +101,8 @@ pub(super) struct Scratch {
     entries: Vec<Entry>,
     /// Rows of one owner that are yet to be scored.
     pending: Vec<Entry>,
+    /// Those of them that pass the filter.
+    matches: Vec<Entry>,
     metadata: Box<MetadataBuffer>,
 }
 
@@ -124,7 +128,7 @@ fn compute_score(hash: u64, weight: u64) -> f64 {
 
 /// Compares a lower bound of [`compute_score`] that needs no logarithm, and is close for the low scores that matter.
 fn can_score_below(hash: u64, weight: u64, score: f64) -> bool {
-    1.0 - to_uniform(hash) < score * weight as f64
+    1.0 - to_uniform(hash) < score * f64::from(weight as u32)
 }
 
 pub(super) struct Ranking<'a> {
@@ -137,7 +141,7 @@ pub(super) struct Ranking<'a> {
     pub(super) visit_budget: usize,
 }
 
-impl Ranking<'_> {
+impl<'a> Ranking<'a> {
     /// Returns the first `limit` matching rows of the regions `pool` in order, or `None` if that exceeds the budget.
     pub(super) fn rank_pool(&mut self, pool: &[RegionSubtree], limit: usize) -> ReadResult<Option<&[Entry]>> {
         let is_complete = self.sample_rows(pool, limit)? || self.score_rows(pool, limit)?;
@@ -274,14 +278,12 @@ impl Ranking<'_> {
         while let Some(Reverse((bound, index, owner_hash))) = self.scratch.queue.pop()
             && f64::from_bits(bound) < self.scratch.region_rows.get_admission_limit(limit)
         {
-            if let Some(&Reverse((_, next_index, _))) = self.scratch.queue.peek() {
-                self.scratch.groups[next_index].subtree.prefetch(self.snapshot.words);
-            }
+            let next_list = self.prefetch_next_groups()?;
             let group = self.scratch.groups[index];
             self.scratch.group_rows.0.clear();
             let owner = group.subtree.owner;
             let lowest_score = if is_shifted { f64::INFINITY } else { 0.0 };
-            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score };
+            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score, next_list };
             self.scratch.pending.clear();
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
                 return Ok(false);
@@ -302,6 +304,16 @@ impl Ranking<'_> {
         entries.extend(std::iter::from_fn(|| region_rows.0.pop()).map(|(_, entry)| entry));
         entries.reverse();
         Ok(true)
+    }
+
+    /// Requests the nodes of the next two groups from memory. Returns the entries of the next one, if it is a list.
+    fn prefetch_next_groups(&self) -> ReadResult<Option<Words<'a>>> {
+        let (words, Scratch { queue, groups, .. }) = (self.snapshot.words, &*self.scratch);
+        // They are among the first three elements of the heap.
+        let mut subtrees = queue.as_slice().iter().take(3).map(|&Reverse((_, index, _))| groups[index].subtree);
+        subtrees.clone().for_each(|subtree| subtree.prefetch(words));
+        let next = subtrees.next().filter(|subtree| subtree.link.get_kind() == Kind::List);
+        next.map(|subtree| load_list(words, subtree.link)).transpose()
     }
 
     fn spend_budget(&mut self, visit_count: usize) -> bool {
@@ -376,29 +388,25 @@ impl Ranking<'_> {
     }
 
     fn score_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
-        let (words, Scratch { pending, group_rows, metadata, .. }) = (self.snapshot.words, &mut *self.scratch);
-        pending.iter().take(PREFETCH_DISTANCE).for_each(|entry| prefetch_record(words, entry.get_offset()));
-        let (mut upcoming, mut cutoff) =
-            (pending.iter().skip(PREFETCH_DISTANCE), group_rows.get_admission_limit(scan.limit));
-        let mut copies = [(Entry(0), Label::EMPTY); HASH_BATCH_ROWS];
-        for batch in pending.chunks(HASH_BATCH_ROWS) {
-            let mut copy_count = 0;
-            for &entry in batch {
-                upcoming.next().inspect(|next| prefetch_record(words, next.get_offset()));
-                let record = Record::load(words, entry.get_offset())?;
-                if let Scoring::Counted { remaining_count } = scan.scoring {
-                    if !self.filter.matches_content(record, metadata)? {
-                        continue;
-                    }
-                    *remaining_count = remaining_count.saturating_sub(1);
-                }
-                if self.is_keyed {
-                    record.load_id(&mut copies[copy_count].1)?;
-                }
-                copies[copy_count].0 = entry;
-                copy_count += 1;
+        let is_shifted = *scan.scoring == Scoring::Shifted;
+        if is_shifted && !self.is_keyed {
+            for entry in &self.scratch.pending {
+                scan.update_lowest_score(mix_bits(scan.owner_hash ^ entry.0), entry.get_weight());
             }
-            for &(entry, ref id) in &copies[..copy_count] {
+        }
+        // The shift of a key needs the ID of every row.
+        let is_filtered = !(is_shifted && self.is_keyed) && (self.filter.tests_content() || self.filter.id.is_some());
+        if is_filtered {
+            self.filter_pending_rows(scan)?;
+        }
+        let (words, Scratch { pending, group_rows, metadata, .. }) = (self.snapshot.words, &mut *self.scratch);
+        let mut records = RecordLoader::new(words, pending, None, RecordPart::Id);
+        let (mut ids, mut cutoff) = ([Label::EMPTY; HASH_BATCH_ROWS], group_rows.get_admission_limit(scan.limit));
+        for batch in pending.chunks(HASH_BATCH_ROWS) {
+            if self.is_keyed {
+                batch.iter().zip(&mut ids).try_for_each(|(&entry, id)| records.load_record(entry)?.load_id(id))?;
+            }
+            for (&entry, id) in batch.iter().zip(&ids) {
                 // Only the order of a key must be the same in every table.
                 let hash = if self.is_keyed {
                     xxh3_64_with_seed(id.as_bytes(), scan.owner_hash)
@@ -408,9 +416,7 @@ impl Ranking<'_> {
                 if !can_score_below(hash, entry.get_weight(), cutoff) {
                     continue;
                 }
-                if can_score_below(hash, entry.get_weight(), scan.lowest_score) {
-                    scan.lowest_score = scan.lowest_score.min(compute_score(hash, entry.get_weight()));
-                }
+                scan.update_lowest_score(hash, entry.get_weight());
                 if self.filter.matches_row(Record::load(words, entry.get_offset())?, metadata)? {
                     group_rows.insert_row(compute_score(hash, entry.get_weight()), entry, scan.limit);
                     cutoff = group_rows.get_admission_limit(scan.limit);
@@ -419,6 +425,80 @@ impl Ranking<'_> {
         }
         pending.clear();
         Ok(())
+    }
+
+    /// Drops the pending rows with another ID than the filter's, or without an ID those whose content it rejects.
+    fn filter_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
+        let Scratch { pending, matches, metadata, .. } = &mut *self.scratch;
+        let part = if self.filter.id.is_some() { RecordPart::Id } else { RecordPart::Metadata };
+        let mut records = RecordLoader::new(self.snapshot.words, pending, scan.next_list, part);
+        matches.clear();
+        for &entry in pending.iter() {
+            let record = records.load_record(entry)?;
+            let is_match = match &self.filter.id {
+                Some(id) => record.has_id(id.as_bytes())?,
+                None => self.filter.matches_content(record, metadata)?,
+            };
+            if is_match {
+                matches.push(entry);
+            }
+        }
+        if let Scoring::Counted { remaining_count } = scan.scoring {
+            *remaining_count = remaining_count.saturating_sub(matches.len() as u64);
+        }
+        std::mem::swap(pending, matches);
+        Ok(())
+    }
+}
+
+/// What a pass reads of each record, besides its header.
+#[derive(Clone, Copy)]
+enum RecordPart {
+    Id,
+    Metadata,
+}
+
+/// Loads the records of consecutive entries, and prefetches later ones. Memory bounds a pass, so it requests only as much
+/// of each as the pass has needed of the last one.
+struct RecordLoader<'a> {
+    words: Words<'a>,
+    upcoming: std::slice::Iter<'a, Entry>,
+    /// The entries that follow `upcoming`, and how many of them have been prefetched.
+    next_list: Option<(Words<'a>, usize)>,
+    part: RecordPart,
+}
+
+impl<'a> RecordLoader<'a> {
+    #[inline]
+    fn new(words: Words<'a>, entries: &'a [Entry], next_list: Option<Words<'a>>, part: RecordPart) -> Self {
+        let mut upcoming = entries.iter();
+        let word_count = if let RecordPart::Id = part { TYPICAL_ID_END_WORD } else { 1 };
+        upcoming
+            .by_ref()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|entry| words.prefetch_range(entry.get_offset(), word_count));
+        Self { words, upcoming, next_list: next_list.map(|list| (list, 0)), part }
+    }
+
+    #[inline(always)]
+    fn load_record(&mut self, entry: Entry) -> ReadResult<Record<'a>> {
+        let record = Record::load(self.words, entry.get_offset())?;
+        let [_, _, id_end, metadata_end] = record.header.get_text_offsets();
+        let byte_count = match self.part {
+            RecordPart::Id => id_end,
+            RecordPart::Metadata if record.header.get_template().is_some() => 1,
+            RecordPart::Metadata => metadata_end,
+        };
+        let next = self.upcoming.next().copied().or_else(|| {
+            let (list, count) = self.next_list.as_mut()?;
+            *count += 1;
+            list.load(*count - 1).ok().map(Entry)
+        });
+        if let Some(next) = next {
+            self.words.prefetch(next.get_offset());
+            self.words.prefetch(next.get_offset() + (byte_count - 1) / WORD_BYTES);
+        }
+        Ok(record)
     }
 }
 
@@ -430,4 +510,15 @@ struct GroupScan<'a> {
     limit: usize,
     /// Among all rows, matching or not, since the shift's bound is that of their total weight. Zero without a shift.
     lowest_score: f64,
+    /// The entries that the next scan is likely to read.
+    next_list: Option<Words<'a>>,
+}
+
+impl GroupScan<'_> {
+    #[inline]
+    fn update_lowest_score(&mut self, hash: u64, weight: u64) {
+        if can_score_below(hash, weight, self.lowest_score) {
+            self.lowest_score = self.lowest_score.min(compute_score(hash, weight));
+        }
+    }
 }
