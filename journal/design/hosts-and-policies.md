@@ -26,3 +26,14 @@ that wakes as unknown.
 
 `proxy_of_earlier_release_reads_new_row_fields.py` runs the proxies of 0.2.0 and 0.3.0 on a table with all three additions.
 `example_proxy_fails_requests_of_edge_platform.py` routes by hosts, wakes apps, spills over and runs a canary under load.
+
+## Measurements
+
+Three runs on an idle machine, of `--example hosts` and `--example benchmark`.
+
+| | Range |
+| --- | --- |
+| A host among a million: exact; by a wildcard; unknown | 340 to 440 ns; 397 to 495 ns; 214 to 354 ns |
+| The same with a load average of 30, one run | 671 ns; 631 ns; 513 ns |
+| Reopening a table of 500,000 rows with a million hosts | 1.0 to 1.2 s |
+| A plain pick among apps of Zipf popularity, before; after | 2.58 to 2.76 million/s; 2.57 to 3.03 million/s |
