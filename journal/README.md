@@ -62,6 +62,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [agent](design/agent.md) | Threads and memory |
 | [components](design/components.md) | The parts of the state machine |
 | [log-durability](design/log-durability.md) | The log against fsync(2) and rename(2) |
+| [checkpoint](design/checkpoint.md) | Other owners' rows on disk |
 | [log-streaming](design/log-streaming.md) | Reading and writing the log in pages |
 | [health](design/health.md) | Leases and health checks |
 | [route-table](design/route-table.md) | The table in shared memory |

@@ -40,6 +40,8 @@ define_counters! {
     relayed_pages: "Pages passed on from a snapshot that this node was still loading",
     holder_queries: "Queries by a start for this node's own rows",
     recovered_snapshots: "Snapshots from which this node recovered its own rows",
+    restored_replicas: "Owners whose rows the start has read from the checkpoint",
+    checkpoint_rewrites: "Checkpoint files to which all owners were written",
     created_writers: "Writers that this node has created",
 voided_transactions: "Reports by peers that they quarantined this node's versions",
     received_datagram_bytes: "Bytes received in hellos and in the live class",

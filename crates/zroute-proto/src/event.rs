@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::checkpoint::CheckpointWrite;
 use crate::config::{Contacts, RouteRemovalLimit};
 use crate::data::actor::Actor;
 use crate::data::change_set::ChangeSet;
@@ -167,6 +168,9 @@ pub enum Event {
         /// The data.
         content: LogContent,
     },
+    /// Make this durable, then call [`crate::Node::handle_checkpoint_result`]. At most one is outstanding, and nothing
+    /// else waits for it.
+    WriteCheckpoint(CheckpointWrite),
     /// A write is durable and visible to lookups, or has failed.
     WriteDone {
         /// The value passed to [`crate::Node::submit_write`].

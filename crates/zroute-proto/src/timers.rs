@@ -43,6 +43,7 @@ pub(crate) enum Timer {
     Staged,
     HeldTransactions,
     Merge,
+    Checkpoint,
     Serve,
 }
 

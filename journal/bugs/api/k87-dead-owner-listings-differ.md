@@ -23,3 +23,5 @@ It does not cover a clean shutdown, at which a node could write to disk what it 
 **The omission is reported.** Such a listing looked complete, so an operator could conclude that the dead server had no instance to start elsewhere. Every listing now names
 the owners that it leaves out, for any reason, in a header, and `zroute instances` warns and exits with 1. `incomplete_listing_looks_complete.py` failed before.
 The header precedes the rows, so it lacks an owner that is masked only while the listing streams. Breaking the stream then would make large listings fail whenever any server restarts.
+
+**A clean shutdown** now records what was shown, in the [checkpoint](../../design/checkpoint.md#listing-a-dead-owner). The script holds with `--clean`. A crash remains, for the reason given there.

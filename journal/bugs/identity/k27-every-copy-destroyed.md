@@ -1,6 +1,6 @@
 # K27: a stop is undone once the owner's disk and every copy are gone
 
-It is a documented limit, which a model reproduced on real agents. Only the case of a removal is fixed.
+A model reproduced it on real agents. The case of a removal was fixed first, and that of reboots by [the checkpoint](#the-checkpoint).
 
 **Symptom.** An owner returns from a backup without its table, on the same boot, and all its peers have rebooted or removed it. An instance that every node
 had shown as stopped is routed again, and a later row is lost.
@@ -29,7 +29,7 @@ both cases, and in the second the instance is running.
 
 If the owner's host has rebooted too, its rows are unroutable until they are written again, so no stop is undone.
 
-**Test.** `tests/faults/recovery/stop_is_undone_after_disk_loss_and_peer_reboots.py` holds with `--remove`, and is expected to fail without.
+**Test.** `tests/faults/recovery/stop_is_undone_after_disk_loss_and_peer_reboots.py` held only with `--remove` before the checkpoint.
 `removed_server_backup_undoes_stop_after_restart.py`, also with `--second-restore`, and `removed_server_recovers_row_from_before_stop.py` failed before the later fixes.
 
 ## A paused peer
@@ -38,3 +38,8 @@ A model that tested the fix for removals paused the absent peer instead of stopp
 a routable version, since its minimum routable version applied only to the versions that it held. It now applies to all below it. A lost write of this
 boot below a minimum that another host has raised is therefore unroutable until it is written again.
 `removed_server_recovers_stopped_row_after_cut.py` fails without this fix.
+
+## The checkpoint
+
+Each node now keeps a [checkpoint](../../design/checkpoint.md) of all owners, which is the second option above. The script holds without `--remove` too.
+A change is still lost if all its holders crash within a second of it, before their writes. No design avoids that unless the owner's acknowledgment waits for a second disk.

@@ -16,8 +16,10 @@ pub enum Action {
     Stop(HostIndex),
     /// Kills the agent and changes the kernel's boot ID.
     Reboot(HostIndex),
-    /// Deletes the table of a stopped agent. A reboot does so too, and a start with a disk that has lost writes.
+    /// Deletes the table of a stopped agent, and the checkpoint from which it would restore the other owners.
     DeleteTable(HostIndex),
+    /// Like `DeleteTable`, but keeps the checkpoint.
+    DeleteOnlyTable(HostIndex),
     /// Makes the table survive the next start that would delete it.
     KeepTable(HostIndex),
     /// Makes the next start that of a last survivor: without the stored members, and with `bootstrap`.

@@ -1,8 +1,10 @@
-//! The virtual disk: one log file, the saved contacts and a backup of both.
+//! The virtual disk: one log file, the checkpoint, the saved contacts and a backup of all.
 
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use zroute_proto::checkpoint::{CheckpointWrite, MAX_FILE_COUNT};
 use zroute_proto::log::LogContent;
 use zroute_proto::{Contacts, DiskError};
 
@@ -10,6 +12,7 @@ use crate::{Random, Time};
 
 /// The time of a write without an fsync.
 const BUFFERED_WRITE_TIME: Duration = Duration::from_micros(20);
+const SYNC_TIME_RANGE_US: std::ops::Range<u64> = 200..5000;
 
 /// How a disk treats writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,7 +37,7 @@ pub enum DiskState {
     Current,
     /// Every completed write, followed by a part of a record.
     Torn,
-    /// The log with one bit flipped.
+    /// The log and the checkpoint with one bit flipped in each.
     Corrupt,
     /// The last backup, or nothing if none was made.
     Old,
@@ -46,13 +49,15 @@ pub enum DiskState {
 pub(crate) struct Files {
     pub(crate) log: Option<Vec<u8>>,
     pub(crate) contacts: Option<Contacts>,
+    /// The oldest file first.
+    pub(crate) checkpoint: Vec<Vec<u8>>,
 }
 
 impl Files {
     /// Returns the files as a backup program copies them.
     pub(crate) fn create_copy(&self) -> Self {
         let contacts = self.contacts.clone().map(|contacts| Contacts { is_copy: true, ..contacts });
-        Self { log: self.log.clone(), contacts }
+        Self { contacts, ..self.clone() }
     }
 }
 
@@ -69,6 +74,10 @@ pub(crate) struct Disk {
     random: Random,
     backup: Files,
     pending_write: Option<PendingWrite>,
+    /// With its completion time.
+    pending_checkpoint_write: Option<(CheckpointWrite, Time)>,
+    /// The checkpoint's own choices, which leave those of the log as they are without it.
+    checkpoint_random: Random,
     /// The file that will replace the log.
     staged_bytes: Vec<u8>,
     last_appended_bytes: Vec<u8>,
@@ -79,7 +88,9 @@ impl Disk {
         Self {
             files: Files::default(),
             mode: DiskMode::Healthy,
+            checkpoint_random: Random::from_rng(&mut random.clone()),
             random,
+            pending_checkpoint_write: None,
             backup: Files::default(),
             pending_write: None,
             staged_bytes: Vec::new(),
@@ -97,7 +108,7 @@ impl Disk {
         let bytes = is_complete.then(|| std::mem::take(&mut self.staged_bytes));
         let completion_time = now
             + if is_complete {
-                Duration::from_micros(self.random.random_range(200..5000))
+                Duration::from_micros(self.random.random_range(SYNC_TIME_RANGE_US))
             } else {
                 BUFFERED_WRITE_TIME
             };
@@ -112,18 +123,74 @@ impl Disk {
         }
     }
 
-    /// Returns when the pending write completes, or `Time::MAX` if there is none or the disk is stalled.
+    pub(crate) fn start_checkpoint_write(&mut self, now: Time, write: CheckpointWrite) {
+        assert!(
+            self.pending_checkpoint_write.is_none(),
+            "the node started a checkpoint write while another was pending"
+        );
+        let duration = Duration::from_micros(self.checkpoint_random.random_range(SYNC_TIME_RANGE_US));
+        self.pending_checkpoint_write = Some((write, now + duration));
+    }
+
+    /// Completes the pending write of the checkpoint if it is due, and returns whether it has succeeded.
+    pub(crate) fn poll_checkpoint_result(&mut self, now: Time) -> Option<bool> {
+        let (write, _) =
+            self.pending_checkpoint_write.take_if(|(_, time)| *time <= now && self.mode != DiskMode::Stalled)?;
+        match self.mode {
+            DiskMode::Healthy | DiskMode::Stalled => self.store_checkpoint_frame(&write, false),
+            DiskMode::Failing | DiskMode::Full => self.store_checkpoint_frame(&write, true),
+            DiskMode::Discarding => {}
+        }
+        Some(matches!(self.mode, DiskMode::Healthy | DiskMode::Discarding))
+    }
+
+    /// Stores the pending write and the `last` one of a clean shutdown, if the disk is healthy.
+    pub(crate) fn finish_checkpoint(&mut self, last: CheckpointWrite) {
+        if self.mode == DiskMode::Healthy {
+            self.poll_checkpoint_result(Time::MAX);
+            self.store_checkpoint_frame(&last, false);
+        }
+    }
+
+    pub(crate) fn delete_checkpoint(&mut self) {
+        (self.files.checkpoint, self.pending_checkpoint_write) = (Vec::new(), None);
+    }
+
+    /// If `is_interrupted`, it stores any prefix, which zeros may follow.
+    fn store_checkpoint_frame(&mut self, write: &CheckpointWrite, is_interrupted: bool) {
+        let (files, mut bytes) = (&mut self.files.checkpoint, write.encode());
+        if is_interrupted {
+            let length = bytes.len();
+            bytes.truncate(self.checkpoint_random.random_range(0..2 * length));
+            bytes.resize(if self.checkpoint_random.random() { length } else { bytes.len() }, 0);
+        }
+        if files.last().is_none_or(|file| write.starts_file && !file.is_empty()) {
+            files.push(Vec::new());
+        }
+        if files.len() > MAX_FILE_COUNT {
+            files.remove(1);
+        }
+        files.last_mut().expect("a file exists").extend(bytes);
+        if write.completes_file && !is_interrupted {
+            files.drain(..files.len() - 1);
+        }
+    }
+
+    pub(crate) fn is_writing_log(&self) -> bool {
+        self.pending_write.is_some() && self.mode != DiskMode::Stalled
+    }
+
+    /// Returns when the next pending write completes, or `Time::MAX` if there is none or the disk is stalled.
     pub(crate) fn get_completion_time(&self) -> Time {
-        let write = self.pending_write.as_ref().filter(|_| self.mode != DiskMode::Stalled);
-        write.map_or(Time::MAX, |write| write.completion_time)
+        let log_time = self.pending_write.as_ref().map(|write| write.completion_time);
+        let times = log_time.into_iter().chain(self.pending_checkpoint_write.as_ref().map(|(_, time)| *time));
+        times.min().filter(|_| self.mode != DiskMode::Stalled).unwrap_or(Time::MAX)
     }
 
     /// Completes the pending write if it is due, and returns its result.
     pub(crate) fn poll_result(&mut self, now: Time) -> Option<Result<(), DiskError>> {
-        if self.get_completion_time() > now {
-            return None;
-        }
-        let write = self.pending_write.take()?;
+        let write =
+            self.pending_write.take_if(|write| write.completion_time <= now && self.mode != DiskMode::Stalled)?;
         let message = match self.mode {
             DiskMode::Failing => "Input/output error",
             DiskMode::Full => "No space left on device",
@@ -156,6 +223,9 @@ impl Disk {
 
     /// Puts the files of a stopped process into `state`. Returns whether that may lose completed writes.
     pub(crate) fn prepare_start(&mut self, state: DiskState) -> bool {
+        if let Some((write, _)) = self.pending_checkpoint_write.take().filter(|_| self.checkpoint_random.random()) {
+            self.store_checkpoint_frame(&write, true);
+        }
         let mut pending_write = self.pending_write.take();
         if state == DiskState::Torn && pending_write.is_none() && self.last_appended_bytes.len() > 1 {
             // An incomplete copy of the first record of the last append stands in for an interrupted write.
@@ -168,6 +238,9 @@ impl Disk {
         match state {
             DiskState::Current | DiskState::Torn => return false,
             DiskState::Corrupt => {
+                if let Some(byte) = self.files.checkpoint.iter_mut().flatten().choose(&mut self.checkpoint_random) {
+                    *byte ^= 1 << self.checkpoint_random.random_range(0..8);
+                }
                 let Some(log) = self.files.log.as_mut().filter(|log| !log.is_empty()) else { return false };
                 let offset = self.random.random_range(0..log.len());
                 log[offset] ^= 1 << self.random.random_range(0..8);

@@ -125,7 +125,7 @@ impl Fleet {
 
     pub(crate) fn end_process(&mut self, host: HostIndex, is_graceful: bool) {
         self.hosts[host].resume_clocks(self.now);
-        self.hosts[host].end_process();
+        self.hosts[host].end_process(is_graceful);
         self.network.unbind(self.now, host, is_graceful);
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
+use zroute_proto::checkpoint::read_frames;
 use zroute_proto::{Config, Event, Node, Startup, Write, WriteId, can_resume_table};
 use zroute_table::{Reader, Writer, interrupt_after_stores};
 
@@ -68,6 +69,8 @@ pub(crate) struct Host {
     /// The published table, while no process runs.
     pub(crate) table: Option<Writer>,
     pub(crate) keeps_table: bool,
+    /// Measurements of thousands of hosts lack the memory for that.
+    pub(crate) keeps_checkpoint: bool,
     /// See [`crate::Action::ForceNextStart`].
     pub(crate) forces_next_start: bool,
     /// See [`crate::Action::ChangeAddress`].
@@ -104,6 +107,7 @@ impl Host {
             process: None,
             table: None,
             keeps_table: false,
+            keeps_checkpoint: true,
             forces_next_start: false,
             changes_address: false,
             deletes_table: false,
@@ -145,8 +149,14 @@ impl Host {
         };
         let clock_origin = if self.random.random() { now } else { Time::ZERO };
         self.start_count += 1;
+        let (mut node, files) = (Node::new(config, startup, now - clock_origin)?, &self.disk.files);
+        let checkpoint = if node.needs_checkpoint() { files.checkpoint.as_slice() } else { &[] };
+        let is_original_disk = files.contacts.as_ref().is_some_and(|contacts| !contacts.is_copy);
+        if self.keeps_checkpoint {
+            node.start_checkpoint(read_frames(checkpoint.iter().map(Vec::as_slice)), is_original_disk);
+        }
         self.process = Some(Process {
-            node: Node::new(config, startup, now - clock_origin)?,
+            node,
             reader,
             is_paused: false,
             is_ready: false,
@@ -193,11 +203,23 @@ impl Host {
         self.set_table_full(self.is_table_full);
     }
 
-    pub(crate) fn end_process(&mut self) {
+    pub(crate) fn end_process(&mut self, is_graceful: bool) {
+        let process = self.process.as_mut().filter(|process| is_graceful && !process.is_interrupted);
+        if let Some(write) = process.and_then(|process| process.node.finish_checkpoint()) {
+            self.disk.finish_checkpoint(write);
+        }
         if let Some(process) = self.process.take().filter(|process| process.is_ready || process.has_resumed_table) {
             let mut table = process.node.into_table();
             table.set_capacity_limit(None);
             self.table = Some(table);
+        }
+    }
+
+    /// Deletes the table and the checkpoint, unless a process has them.
+    pub(crate) fn delete_replicas(&mut self) {
+        if self.process.is_none() {
+            self.table = None;
+            self.disk.delete_checkpoint();
         }
     }
 
@@ -265,6 +287,9 @@ impl Host {
         if let Some(result) = self.disk.poll_result(now) {
             node.handle_log_result(clock, result);
         }
+        if let Some(is_written) = self.disk.poll_checkpoint_result(now) {
+            node.handle_checkpoint_result(clock, is_written);
+        }
         for (id, write) in process.writes.drain(..) {
             if let Write::Changes(changes) | Write::Replace(changes) = &write {
                 node.renew_leases(clock, changes.clone(), std::sync::Weak::new());
@@ -284,6 +309,7 @@ impl Host {
         while let Some(event) = node.poll_event() {
             match event {
                 Event::WriteLog { replace, content } => self.disk.start_write(now, replace, content),
+                Event::WriteCheckpoint(write) => self.disk.start_checkpoint_write(now, write),
                 Event::SaveContacts(contacts) => self.disk.save_contacts(contacts),
                 event => {
                     process.is_ready |= matches!(event, Event::Published);

@@ -10,7 +10,7 @@ use crate::{DiskState, HostIndex, Time};
 /// A set of indexes into the writes of one name.
 pub(crate) type WriteSet = FixedBitSet;
 
-/// What a data directory holds of its own name.
+/// What a data directory holds.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DiskKnowledge {
     /// The acknowledged writes.
@@ -19,7 +19,14 @@ pub(crate) struct DiskKnowledge {
     pub(crate) highest_version: u64,
     /// The writes that precede any further write of a process that starts from this disk.
     certain_writes: WriteSet,
-    possible_writes: WriteSet,
+    /// By name, the writes that the log or the checkpoint may hold. It is empty for an empty disk.
+    possible_writes: Vec<WriteSet>,
+}
+
+/// Adds the writes of each name in `source` to those in `destination`.
+fn unite_writes(destination: &mut Vec<WriteSet>, source: &[WriteSet]) {
+    destination.resize(destination.len().max(source.len()), WriteSet::new());
+    destination.iter_mut().zip(source).for_each(|(destination, source)| destination.union_with(source));
 }
 
 #[derive(Clone, Debug)]
@@ -37,10 +44,10 @@ pub(crate) struct HostKnowledge {
 }
 
 impl HostKnowledge {
-    /// Returns the disk's state, which may include anything that the table has of the own name.
+    /// Returns the disk's state, which may include anything that the table has.
     fn copy_disk(&self) -> DiskKnowledge {
         let mut disk = self.disk.clone();
-        disk.possible_writes.union_with(&self.possible_writes[self.owner]);
+        unite_writes(&mut disk.possible_writes, &self.possible_writes);
         disk
     }
 
@@ -75,7 +82,7 @@ impl HostKnowledge {
             self.possible_writes.iter_mut().for_each(WriteSet::clear);
         }
         self.certain_writes.union_with(&self.disk.certain_writes);
-        self.possible_writes[self.owner].union_with(&self.disk.possible_writes);
+        unite_writes(&mut self.possible_writes, &self.disk.possible_writes);
     }
 
     /// Records that the host knows `write`, and therefore follows its `predecessors` too.
@@ -118,8 +125,7 @@ impl Knowledge {
         };
         for (destination, source) in pairs().chain(pairs().map(|(root, host)| (host, root))) {
             let [destination, source] = self.hosts.get_disjoint_mut([destination, source]).expect("the hosts differ");
-            let sets = destination.possible_writes.iter_mut().zip(&source.possible_writes);
-            sets.for_each(|(destination, source)| destination.union_with(source));
+            unite_writes(&mut destination.possible_writes, &source.possible_writes);
         }
         self.components = components;
     }
@@ -144,12 +150,9 @@ impl Knowledge {
             if !has_converged(other) {
                 writes.difference_with(&knowledge.possible_writes[owner]);
             }
-            if knowledge.owner == owner {
-                writes.difference_with(&knowledge.backup.possible_writes);
-            }
-            if knowledge.owner == owner && other != host {
-                writes.difference_with(&knowledge.disk.possible_writes);
-            }
+            let is_disk_unmerged = other != host && (knowledge.owner == owner || !has_converged(other));
+            let disks = [&knowledge.backup].into_iter().chain(is_disk_unmerged.then_some(&knowledge.disk));
+            disks.filter_map(|disk| disk.possible_writes.get(owner)).for_each(|held| writes.difference_with(held));
         }
         self.hosts[host].certain_writes.union_with(&writes);
     }

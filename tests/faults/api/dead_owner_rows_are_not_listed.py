@@ -2,15 +2,17 @@
 
 Promise: P8, "all connected nodes hold identical tables"; with --mute also docs/quarantine.md.
 Trigger: a node reboots while the owner is dead. With --mute it does not even restart, but mutes and unmutes the dead
-owner.
+owner. With --clean its agent gets SIGTERM before the reboot, and otherwise SIGKILL.
 Expected: both survivors list the same rows.
 Got: one lists web-1, and the other nothing.
 --control only restarts the node's agent.
 """
 
 # case: open-strict K87
+# case: fixed K87 -- --clean
 # case: fixed K87 -- --mute
 
+import signal
 import sys
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
@@ -28,6 +30,7 @@ with Fleet(3) as fleet:
     elif "--mute" in sys.argv:
         assert observer.run_cli("mute", owner.name).returncode == observer.run_cli("unmute", owner.name).returncode == 0
     else:
+        observer.kill(signal.SIGTERM if "--clean" in sys.argv else signal.SIGKILL)
         observer.simulate_reboot()
         restart_node(observer)
     fleet.wait_for_equal_digests(20)

@@ -1,7 +1,8 @@
 """After a disk loss, a server lacks its mutes if their last holder returns only after its start.
 
 Promise: docs/runbook.md (Lost disk): "The agent recovers up to 64 mutes from its peers".
-Trigger: a server mutes an owner and loses its disk. Two peers lose their tables, and the other pauses until the start has ended.
+Trigger: a server mutes an owner and loses its disk. Two peers lose their tables and checkpoints, and the other pauses
+until the start has ended.
 Expected: within 10 s of that peer's return the mute is in effect, and it is also after a restart of all servers.
 --removed first removes the server. The mute must then stay lifted, since the name's next server is another one.
 """
@@ -32,6 +33,8 @@ with Fleet(4) as fleet:
         for peer in (owner, seed):
             peer.kill()
             peer.table_path.unlink()
+            for path in peer.data_directory.glob("checkpoint.*"):
+                path.unlink()
         owner.start([seed])
         seed.start([owner])
     observer.start([owner, seed])

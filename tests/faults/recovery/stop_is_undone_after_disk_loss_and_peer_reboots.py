@@ -8,7 +8,7 @@ Got: every node gives web-1 as a fresh route, and none has web-2.
 --control only restarts the peers' agents.
 """
 
-# case: open K27
+# case: fixed K27
 # case: fixed K27 -- --remove
 
 import sys

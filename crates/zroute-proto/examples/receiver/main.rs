@@ -3,7 +3,10 @@
 //! Several receivers take turns on one thread, so each turn starts with cold caches, as on a host with many agents.
 //! The first argument is their number, 8 by default. The second is the history's size in MiB, 2 by default as in the
 //! agent, or 0 for no history. `journal/measurements/roofline.md` has the results.
+//!
+//! With the arguments `checkpoint DIRECTORY OWNERS ROWS CHANGES_PER_SECOND`, it measures the checkpoint instead.
 
+mod checkpoint;
 mod workload;
 
 use std::net::SocketAddr;
@@ -164,6 +167,10 @@ fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<Duration> {
 }
 
 fn main() -> anyhow::Result<()> {
+    if let [command, directory, owners, rows, rate] = &Vec::from_iter(std::env::args().skip(1))[..] {
+        ensure!(command == "checkpoint", "unknown command {command:?}");
+        return checkpoint::measure_checkpoint(directory.as_ref(), owners.parse()?, rows.parse()?, rate.parse()?);
+    }
     let receiver_count =
         std::env::args().nth(1).map_or(Ok(8), |text| text.parse::<std::num::NonZero<usize>>().map(usize::from))?;
     let directory = tempfile::tempdir_in("/dev/shm")?;
@@ -174,7 +181,7 @@ fn main() -> anyhow::Result<()> {
     let history_mib: usize = std::env::args().nth(2).map_or(Ok(2), |text| text.parse())?;
     nodes.iter_mut().filter(|_| history_mib > 0).for_each(|node| node.enable_history(0, history_mib << 20));
 
-    let (mut workload, mut next_sequence) = (Workload::new(), 0);
+    let (mut workload, mut next_sequence) = (Workload::new(OWNER_COUNT, ROW_COUNT), 0);
     for case in ["load", "warm-up", "steady", "bulk-owner", "bulk-spread", "bulk-spread-again"] {
         let (inputs, change_count) = match case {
             "load" => (split_into_turns(&workload.change_rows(0..ROW_COUNT)), ROW_COUNT),

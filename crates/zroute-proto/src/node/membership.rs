@@ -126,6 +126,9 @@ impl Node {
         if liveness == Liveness::Unverified {
             return Some(NEVER);
         }
+        if self.get_state().is_fresh() {
+            self.replicas.list_restored_rows(&mut self.env, index);
+        }
         let is_removed = self.topology[index].is_removed();
         if !self.replicas[index].is_purged
             && (dead_for >= retention || (is_removed && self.replicas.is_short_of_space(self.env.now)))
@@ -288,6 +291,7 @@ impl Node {
             // Purged and removed members give way to one that may have rows.
             let purged = self.replicas.iter().filter(|member| !member.is_listed() && member.id != id);
             Vec::from_iter(purged.map(|member| member.index)).into_iter().for_each(|index| self.forget_member(index));
+            self.replicas.delete_detached_replicas(|_, _| true);
             self.remove_unused_regions();
             allocate(self, record)
         });
@@ -321,6 +325,7 @@ impl Node {
             return;
         }
         self.with_lifecycle(|lifecycle, cx| lifecycle.observe_own_entry(cx, entry));
+        self.replicas.verify_shutdown_record(&self.env, &entry.record);
         if let Some(removal) = &entry.removal {
             self.handle_own_removal(removal);
         }

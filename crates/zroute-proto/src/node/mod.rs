@@ -4,6 +4,7 @@
 //! before the next input or task.
 
 mod change_history;
+mod checkpoint;
 mod commands;
 mod departure;
 mod events;
@@ -110,6 +111,7 @@ impl Node {
         self.links.flush_outbox(&mut self.env, network);
         self.dispatch_events();
         self.save_state();
+        self.advance_checkpoint();
         let has_maintenance = self.replicas.run_maintenance();
         self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER })
     }

@@ -146,10 +146,11 @@ impl ReplicaStore {
             return false;
         };
         let (dots, mut changes) = (header.get_dots(), ChangeStream::Decompressed(changes));
-        if self.admit_transaction(env, index, &header, &changes)
-            && self.apply_changes(env, index, dots, &header, changes.peek_slice()).is_none()
-        {
-            self.defer_valid_transaction(env, index, dots, "table space", &changes);
+        if self.admit_transaction(env, index, &header, &changes) {
+            match self.apply_changes(env, index, dots, &header, changes.peek_slice()) {
+                Some(length) => self.record_changes(env, index, dots, &changes.peek_slice()[..length], true),
+                None => self.defer_valid_transaction(env, index, dots, "table space", &changes),
+            }
         }
         true
     }
@@ -191,6 +192,7 @@ impl ReplicaStore {
             }
             match self.apply_changes(env, staged.index, dots, &staged.header, staged.changes.peek_slice()) {
                 Some(length) => {
+                    self.record_changes(env, staged.index, dots, &staged.changes.peek_slice()[..length], !is_large);
                     staged.next_version = dots.end;
                     staged.changes.skip_slice(length);
                 }
@@ -438,6 +440,9 @@ impl ReplicaStore {
         self.saved_state.mark_changed(index);
         if let Some(recorder) = &mut self.store.recorder {
             recorder.end_catch_up(&self.store.table, index, !dots.is_empty());
+        }
+        if let Some(recorder) = self.checkpoint.as_mut().filter(|_| index != env.own_index) {
+            recorder.queue_owner(&self.members[index]);
         }
         self.queue_row_events(env, index, dots);
     }

@@ -27,7 +27,7 @@ impl ReplicaStore {
 
     /// Takes an index for a new owner. Call [`Self::add_owner`] next.
     pub(crate) fn allocate_owner(&mut self, node: &str, region: RegionIndex) -> Result<OwnerIndex, CapacityError> {
-        self.store.table.add_owner(node, region)
+        self.detached.get_index(NodeId::from_name(node)).map_or_else(|| self.store.table.add_owner(node, region), Ok)
     }
 
     /// Adds an owner, which counts as dead until the failure detector reports its return.
@@ -44,7 +44,11 @@ impl ReplicaStore {
         member.replica.history.set_live_boot_id(record.boot_id);
         member.replica.history.changes = Default::default();
         member.live_incarnation = record.incarnation;
+        let is_restored = self.detached.attach_replica(&mut member);
         self.insert_owner(OwnerState { is_established, is_muted, announced_writer: record.last_writer, ..member });
+        if is_restored {
+            self.commit_rows(env, index);
+        }
         self.report_member_change(env, index);
     }
 
@@ -190,6 +194,7 @@ impl ReplicaStore {
         {
             (member.confirmation, member.is_monotonic) = (Confirmation::Confirmed, true);
             (member.is_unmute_pending, member.has_died) = (false, false);
+            self.shown_dots.forget_owner(member.id);
             self.update_visibility(env, index);
         }
     }
@@ -259,6 +264,7 @@ impl ReplicaStore {
     /// Forgets the rows and dots of an owner that is not routed.
     pub(super) fn clear_replica(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.members[index].state_before_load = None;
+        self.checkpoint.iter_mut().for_each(|recorder| recorder.forget_owner(index));
         self.clear_rows(env, index);
     }
 

@@ -4,6 +4,7 @@
 
 mod admission;
 mod apply;
+mod checkpoint;
 mod deferral;
 mod gaps;
 mod live_boot;
@@ -38,6 +39,7 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
+use self::checkpoint::{DetachedReplicas, Recorder, ShownDots};
 pub(crate) use self::live_boot::BootEvidence;
 pub(crate) use self::overflow::ChangeSource;
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
@@ -102,6 +104,10 @@ pub(crate) struct ReplicaStore {
     /// See [`Node::set_imported_mutes`](crate::Node::set_imported_mutes).
     imported_mutes: Vec<String>,
     saved_state: SavedState,
+    /// It is `None` if the driver keeps no checkpoint.
+    checkpoint: Option<Box<Recorder>>,
+    detached: DetachedReplicas,
+    shown_dots: ShownDots,
     unvalidated: VecDeque<UnvalidatedTransaction>,
     /// Validated small transactions, applied in the next call of `advance`.
     live: VecDeque<(OwnerIndex, Transaction)>,
@@ -152,6 +158,9 @@ impl ReplicaStore {
             refused_members: HashSet::default(),
             imported_mutes: Vec::new(),
             saved_state,
+            checkpoint: None,
+            detached: DetachedReplicas::default(),
+            shown_dots: ShownDots::default(),
             unvalidated: VecDeque::new(),
             live: VecDeque::new(),
             staged: VecDeque::new(),
@@ -224,7 +233,8 @@ impl ReplicaStore {
             true => self.store.table.get_row_count(member.index),
             false => member.replica.count_hidden_rows(&self.store),
         };
-        self.store.table.get_total_row_count().saturating_sub(self.iter().map(count_hidden).sum())
+        let hidden_count = self.iter().map(count_hidden).sum::<usize>() + self.count_detached_rows();
+        self.store.table.get_total_row_count().saturating_sub(hidden_count)
     }
 
     pub(crate) fn count_hidden_rows(&self, index: OwnerIndex) -> usize {

@@ -187,7 +187,8 @@ impl Synchronizer {
         stored_fleet: Option<StoredFleet>,
     ) {
         let member = cx.get_owner(owner).filter(|member| member.accepts_rows());
-        let held = member.map(|member| cx.replicas.get_held_dots(member)).unwrap_or_default();
+        let held =
+            member.map_or_else(|| cx.replicas.get_detached_dots(owner), |member| cx.replicas.get_held_dots(member));
         let missing = member.map(|member| self.get_missing_coverage(member)).unwrap_or_default();
         // After a long pause this node cannot answer for its region until it has caught up, which needs the owner's answer.
         let is_provisional = cx.replicas.is_frozen() && self.holders.is_finished;

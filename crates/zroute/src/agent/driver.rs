@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tokio::sync::{mpsc as async_mpsc, watch};
+use zroute_proto::checkpoint::CheckpointWrite;
 use zroute_proto::{
     CheckFailure, CheckUpdate, Contacts, DiskError, Event, LeaveError, Network, Node, NodeId, PropagationReport,
     SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, WriteError, WriteId, WriteRequest,
@@ -47,6 +48,7 @@ pub(crate) type WaitCallback = Box<dyn FnOnce(Arc<PropagationReport>) + Send>;
 /// Where the protocol thread sends its outputs. No send blocks.
 pub(super) struct DriverOutputs {
     pub(super) log_writes: mpsc::Sender<LogWrite>,
+    pub(super) checkpoint_writes: mpsc::Sender<CheckpointWrite>,
     pub(super) contacts: watch::Sender<Option<Contacts>>,
     pub(super) trace: Option<Arc<Trace>>,
     pub(super) feed: Feed,
@@ -142,6 +144,9 @@ impl Driver {
             let deadline =
                 deadline.min(self.next_renewal_time + RENEWAL_SLACK).min(self.stop_time.unwrap_or(Time::MAX));
             self.poll_transport(if has_more_work { Duration::ZERO } else { deadline.saturating_sub(self.get_time()) })?;
+        }
+        if let Some(write) = self.node.finish_checkpoint() {
+            let _ = self.outputs.checkpoint_writes.send(write);
         }
         Ok(())
     }
@@ -256,6 +261,9 @@ impl Driver {
                         .send(LogWrite { replace, content })
                         .ok()
                         .context("the log thread has ended")?;
+                }
+                Event::WriteCheckpoint(write) => {
+                    self.outputs.checkpoint_writes.send(write).ok().context("the checkpoint thread has ended")?;
                 }
                 Event::WriteDone { id, result } => {
                     if let Some(report_result) = self.pending_writes.remove(&id) {

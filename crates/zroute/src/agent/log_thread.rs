@@ -1,7 +1,7 @@
 //! The thread that writes the log, so that the protocol thread never waits for the disk.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -29,9 +29,7 @@ pub(super) fn run_log_thread(
     for LogWrite { replace, content } in writes {
         let (is_first, is_last, pieces) = (content.starts_file(), content.is_complete(), content.encode_pieces());
         let timer = agent.metrics.log_write_duration.start_timer();
-        while stall_path.as_ref().is_some_and(|path| path.exists()) {
-            std::thread::sleep(STALL_POLL_INTERVAL);
-        }
+        wait_during_stall(stall_path.as_deref());
         let result = if replace {
             agent.directory.restore_if_deleted().and_then(|()| log_file.replace_content(&pieces, is_first, is_last))
         } else {
@@ -55,6 +53,13 @@ pub(super) fn run_log_thread(
         }
     }
     Ok(())
+}
+
+/// Emulates a stalled disk while `stall_path` exists.
+pub(super) fn wait_during_stall(stall_path: Option<&Path>) {
+    while stall_path.is_some_and(Path::exists) {
+        std::thread::sleep(STALL_POLL_INTERVAL);
+    }
 }
 
 fn convert_error(error: &io::Error, is_incomplete: bool) -> DiskError {

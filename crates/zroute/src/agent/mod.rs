@@ -1,5 +1,7 @@
 //! The state machine with its threads and files, and what other threads may ask of it. It knows nothing of the HTTP API.
 
+mod checkpoint_files;
+mod checkpoint_thread;
 mod data_directory;
 mod driver;
 mod expected_writes;

@@ -21,6 +21,8 @@ use zroute_proto::{
 use zroute_table::{Writer, read_boot_clock};
 use zroute_transport::{ClusterKeys, Transport, TransportConfig};
 
+use super::checkpoint_files::CheckpointFiles;
+use super::checkpoint_thread::{run_checkpoint_thread, start_checkpoint};
 use super::data_directory::{HEALTH_FILE, LOG_FILE, QUARANTINE_FILE, STATUS_FILE, lock_file};
 use super::driver::{Driver, DriverOutputs};
 use super::feed::{Feed, FeedReceiver};
@@ -41,6 +43,8 @@ use crate::config::Settings;
 use crate::socket_activation::SocketStore;
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// A longer wait for a slow disk would let peers unroute this server during a restart.
+const LAST_CHECKPOINT_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the process has loaded or bound before the agent.
 pub(crate) struct AgentInputs {
@@ -59,6 +63,7 @@ pub(crate) struct PreparedAgent {
     keys: ClusterKeys,
     command_queues: CommandQueues,
     log_file: LogFile,
+    checkpoint_files: CheckpointFiles,
     trace: Option<Arc<Trace>>,
     table_lock: Option<File>,
     has_health_ages: bool,
@@ -111,7 +116,10 @@ impl PreparedAgent {
             );
         }
         let frontends = Frontends::start(frontend_sockets, &table)?;
+        let is_original_disk = contacts.as_ref().is_some_and(|contacts| !contacts.is_copy);
         let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
+        let checkpoint_files = CheckpointFiles::new(directory.get_file_path(LOG_FILE));
+        start_checkpoint(&mut node, &checkpoint_files, is_original_disk);
         let own_history = start_history(settings, &directory, &mut node);
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
@@ -164,6 +172,7 @@ impl PreparedAgent {
             keys,
             command_queues,
             log_file,
+            checkpoint_files,
             trace,
             table_lock,
             has_health_ages,
@@ -179,12 +188,14 @@ impl PreparedAgent {
     ) -> anyhow::Result<(RunningAgent, AgentOutputs)> {
         let Self { agent, node, transport, keys, command_queues, log_file, trace, table_lock, .. } = self;
         let (feed, feed_receiver) = Feed::new();
-        // The protocol has at most one log write outstanding, so this channel is bounded.
+        // The protocol has at most one write of each kind outstanding, so these channels are bounded.
         let (log_writes, log_receiver) = mpsc::channel();
+        let (checkpoint_writes, checkpoint_receiver) = mpsc::channel();
         let (contacts, contacts_receiver) = watch::channel(None);
         // An update follows an admitted change, and the health thread, which never blocks, handles it in less time.
         let (check_updates, check_receiver) = tokio::sync::mpsc::unbounded_channel();
-        let outputs = DriverOutputs { check_updates, log_writes, contacts, trace: trace.clone(), feed };
+        let outputs =
+            DriverOutputs { check_updates, log_writes, checkpoint_writes, contacts, trace: trace.clone(), feed };
         let driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
         let protocol_heartbeat = Arc::<Heartbeat>::default();
 
@@ -195,6 +206,13 @@ impl PreparedAgent {
         spawn_thread(tasks, "log", move || run_log_thread(&log_agent, log_file, &log_receiver, stall_path))?;
         let history_agent = agent.clone();
         spawn_thread(tasks, "history", move || history_agent.own_history.run_writer())?;
+        let (checkpoint_agent, stall_path) = (agent.clone(), settings.disk_stall_file.clone());
+        let (checkpoint_guard, checkpoint_end) = watch::channel(());
+        spawn_thread(tasks, "checkpoint", move || {
+            run_checkpoint_thread(&checkpoint_agent, self.checkpoint_files, &checkpoint_receiver, stall_path);
+            drop(checkpoint_guard);
+            Ok(())
+        })?;
         if let Some(trace) = trace.clone() {
             spawn_thread(tasks, "trace", move || trace.flush_periodically())?;
         }
@@ -207,7 +225,7 @@ impl PreparedAgent {
         tasks.spawn(maintenance::persist_known_users(agent.clone(), agent.known_users.subscribe()));
         tasks.spawn(maintenance::persist_contacts(agent.clone(), contacts_receiver));
         Ok((
-            RunningAgent { agent, protocol_heartbeat, trace, _table_lock: table_lock },
+            RunningAgent { agent, protocol_heartbeat, checkpoint_end, trace, _table_lock: table_lock },
             (feed_receiver, check_receiver),
         ))
     }
@@ -217,6 +235,8 @@ impl PreparedAgent {
 pub(crate) struct RunningAgent {
     agent: Arc<Agent>,
     pub(crate) protocol_heartbeat: Arc<Heartbeat>,
+    /// It closes when the checkpoint thread has ended.
+    checkpoint_end: watch::Receiver<()>,
     trace: Option<Arc<Trace>>,
     _table_lock: Option<File>,
 }
@@ -225,6 +245,7 @@ impl RunningAgent {
     pub(crate) async fn stop_protocol(&self) {
         let _ = self.agent.protocol.send_command(Driver::begin_stop).await;
         self.agent.protocol.wait_until_stopped().await;
+        let _ = tokio::time::timeout(LAST_CHECKPOINT_WRITE_TIMEOUT, self.checkpoint_end.clone().changed()).await;
     }
 
     /// Saves what is still in memory, and removes [`STATUS_FILE`] and `transient_paths`.

@@ -5,6 +5,7 @@
 //! | `protocol` | Socket, state machine, table writes | The socket only |
 //! | `log` | Writes and syncs the log | The disk |
 //! | `history` | Writes the history of this node's rows | The disk |
+//! | `checkpoint` | Compresses, writes and syncs the checkpoint of other servers' rows | The disk |
 //! | `api-lookups` | HTTP connections that have carried only lookups | Nothing |
 //! | `api` | Other HTTP connections; a pool of the same name parses and encodes large bodies | Nothing |
 //! | `watch` | Encodes changes for watchers | Nothing |

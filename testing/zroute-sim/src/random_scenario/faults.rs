@@ -85,7 +85,7 @@ impl RandomScenario {
         let disk = if self.random.random() { DiskState::Current } else { DiskState::Torn };
         self.add_pair(start, duration, end, Action::Start(host, disk));
         if self.random.random_bool(0.3) {
-            self.schedule.push((start + duration / 2, Action::DeleteTable(host)));
+            self.schedule.push((start + duration / 2, Action::DeleteOnlyTable(host)));
         }
     }
 

@@ -40,7 +40,8 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn new(fleet: Fleet, random: Random, prints_progress: bool) -> Self {
+    pub(super) fn new(mut fleet: Fleet, random: Random, prints_progress: bool) -> Self {
+        fleet.hosts.iter_mut().for_each(|host| host.keeps_checkpoint = false);
         let progress_time = prints_progress.then_some(fleet.now + PROGRESS_INTERVAL);
         Self {
             fleet,

@@ -47,7 +47,8 @@ impl Simulation {
                 self.evidence.health.hosts[host].boot = Boot { host, time: now };
                 self.evidence.health.record_long_outage(now, host);
             }
-            Action::DeleteTable(host) => hosts[host].table = None,
+            Action::DeleteTable(host) => hosts[host].delete_replicas(),
+            Action::DeleteOnlyTable(host) => hosts[host].table = None,
             Action::KeepTable(host) => hosts[host].keeps_table = true,
             Action::ForceNextStart(host) => hosts[host].forces_next_start = true,
             Action::SetTableFull(host, is_full) => {
@@ -242,6 +243,9 @@ impl Simulation {
         }
         let loses_table = has_lost_disk || simulated_host.deletes_table;
         if loses_table && !std::mem::take(&mut simulated_host.keeps_table) {
+            if simulated_host.table.is_some() && !has_lost_disk {
+                simulated_host.delete_replicas();
+            }
             simulated_host.table = None;
         }
         simulated_host.has_resumed_by_default |=

@@ -204,7 +204,7 @@ impl Simulation {
             self.interrupted_step_count += 1;
             return self.execute_action(Action::Kill(host));
         }
-        if host != owner && self.fleet.hosts[host].disk.get_completion_time() != Time::MAX {
+        if host != owner && self.fleet.hosts[host].disk.is_writing_log() {
             self.admit_clone(owner)?;
         }
         self.record_loads(host);

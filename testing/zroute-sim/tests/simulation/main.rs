@@ -1,5 +1,6 @@
 //! Scripted and random scenarios. Every checker runs in each of them, in addition to the test's own assertions.
 
+mod checkpoints;
 mod cold_starts;
 mod disks;
 mod extra_faults;

@@ -28,6 +28,13 @@ fn first_300_seeds_reach_parts_offers_and_sliced_merges() {
 }
 
 #[test]
+fn first_100_seeds_restore_checkpoints() {
+    let has_restored = |&seed: &u64| run_seed(seed, false).unwrap().counter_totals["restored_replicas"] > 0;
+    let seed_count = (0..100).into_par_iter().filter(has_restored).count();
+    assert!(seed_count >= 15, "{seed_count} seeds restore a checkpoint");
+}
+
+#[test]
 fn fixed_seeds_with_disk_loss_violate_no_promise_if_all_pages_are_loaded() {
     let scenarios = (0..1000).into_par_iter().map(RandomScenario::generate);
     let count_loaded_pages = |mut scenario: RandomScenario| {

@@ -124,6 +124,8 @@ pub(crate) struct SavedState {
     boot_id: u64,
     /// The process whose table this one has resumed. It has ended, since only one process writes a table.
     pub previous_incarnation: Option<u64>,
+    /// That table has had replicas which this process could not continue.
+    pub has_lost_replicas: bool,
     /// Owners whose [`SavedOwner`] or backup may have changed since the last save.
     changed_owners: Vec<OwnerIndex>,
     /// A journal is empty because the table had no space for it.
@@ -143,6 +145,7 @@ impl SavedState {
             start_time,
             boot_id,
             previous_incarnation: None,
+            has_lost_replicas: false,
             changed_owners: Vec::new(),
             has_unsaved_replica: false,
             pending_write_versions: Vec::new(),

@@ -18,6 +18,7 @@ use crate::identity::removal::Removal;
 use crate::limits::VERSION_LIMIT;
 use crate::log::Replay;
 use crate::replicas::ReplicaStore;
+use crate::replicas::checkpoint::DETACHED_STATE;
 use crate::replicas::owner_state::{OwnerState, Readiness};
 use crate::replicas::visibility::Visibility;
 use crate::state::{Death, Liveness};
@@ -234,7 +235,9 @@ impl ReplicaStore {
         });
         let table = &mut self.store.table;
         let Some((replica, state, base)) = restored else {
-            if table.get_row_count(index) > 0 {
+            let is_detached = table.get_owner_state(index).starts_with(DETACHED_STATE);
+            self.saved_state.has_lost_replicas |= is_detached || table.get_row_count(index) > 0;
+            if table.get_row_count(index) > 0 && !is_detached {
                 table.expire_freshness();
             }
             table.remove_owner(index);

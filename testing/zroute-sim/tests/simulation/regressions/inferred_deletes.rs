@@ -270,7 +270,6 @@ fn delete_whose_key_peers_have_evicted_leaves_the_rows_of_a_backup_unroutable_un
 }
 
 #[test]
-#[should_panic(expected = "the recovered rows are lost")]
 fn rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables() {
     let scenario = |simulation: &mut Simulation| {
         simulation.apply_action(Action::SetDiskMode(OWNER, DiskMode::Stalled))?;
@@ -284,7 +283,7 @@ fn rows_recovered_onto_a_stalled_disk_survive_the_loss_of_all_tables() {
         assert_eq!(simulation.get_held_keys(OWNER, OWNER), [0, 1], "the recovered rows are lost");
         Ok(())
     };
-    // The interrupted checkpoint reaches the disk in half of the seeds.
+    // The interrupted replacement of the log reaches the disk in half of the seeds.
     run_configured_scenario(REGIONS, 32, |_| {}, scenario).unwrap();
 }
 

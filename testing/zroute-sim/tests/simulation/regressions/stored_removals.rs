@@ -377,13 +377,14 @@ fn name_that_joins_through_a_peer_with_an_outdated_removal_recovers_its_rows() -
     Ok(())
 }
 
-/// Removes the owner after a reboot of all running nodes, and `reboot_count` more follow. Its name then returns with an
-/// empty disk, and a peer with its table.
+/// Removes the owner after a reboot of all running nodes without their checkpoints, and `reboot_count` more follow. Its name
+/// then returns with an empty disk, and a peer with its table.
 fn check_removal_without_copy(reboot_count: usize) -> TestResult {
     run_scenario(&[("nrt", 5)], |simulation| {
         let (running, absent) = ([REMOVER, 2, 3], 4);
         let reboot_running_hosts = |simulation: &mut Simulation| {
             simulation.apply_to_hosts(&running, Action::Reboot)?;
+            simulation.apply_to_hosts(&running, Action::DeleteTable)?;
             simulation.apply_to_hosts(&running, |host| Action::Start(host, DiskState::Current))?;
             simulation.run_for(seconds(30.0))
         };

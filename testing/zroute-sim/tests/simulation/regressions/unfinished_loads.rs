@@ -96,6 +96,21 @@ fn owner_recovers_no_part_of_a_first_load() -> TestResult {
 }
 
 #[test]
+fn rebooted_holder_returns_its_checkpoint_to_an_owner_that_loses_its_disk_before_their_first_contact() -> TestResult {
+    run_with_small_pages(|simulation| {
+        write_all_rows(simulation)?;
+        simulation.run_until_converged()?;
+        simulation.apply_to_hosts(&[HOLDER, OWNER], Action::Reboot)?;
+        simulation.apply_action(Action::Start(HOLDER, DiskState::Current))?;
+        simulation.run_for(seconds(25.0))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Empty))?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_held_keys(OWNER, OWNER).len(), ROW_COUNT);
+        Ok(())
+    })
+}
+
+#[test]
 #[should_panic(expected = "the loaded rows are lost")]
 fn rows_of_an_unfinished_first_load_survive_the_loss_of_their_owner() {
     let check =

@@ -1,0 +1,237 @@
+//! The format of the checkpoint of other owners' replicas.
+//!
+//! A checkpoint is a few files of frames, which are read oldest first. Each record is an input of the merge rule, so any
+//! prefix or subsequence of the records gives replicas that a lagging node could have.
+//!
+//! A frame is its length (4 bytes), a header, a block of records, a block of their changes, and a checksum.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::data::change::validate_changes;
+use crate::data::compression::{BlockWriter, append_block, read_block};
+use crate::data::label::{NodeId, is_label};
+use crate::data::snapshot::Snapshot;
+use crate::encoding::{append_checksum, decode, encode_into, to_bytes, verify_checksum};
+use crate::identity::dots::{Dot, DotRange, DotSet};
+use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
+use crate::rejection::{InputError, RejectionReason, contain_panic};
+
+/// A frame of another version is ignored, since peers hold the same rows.
+const FORMAT_VERSION: u8 = 1;
+/// It exceeds the recorder's buffer, one page, and the largest sets and history of a replica.
+const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// The most files that a driver keeps. Beyond it, it deletes the second oldest, since the oldest is the complete one.
+pub const MAX_FILE_COUNT: usize = 4;
+
+/// The node that has written a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Author {
+    pub cluster_id: u32,
+    pub node: NodeId,
+}
+
+/// A page of one owner's rows that the earlier records lack. Only the last page has the history.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RowPage {
+    pub node: String,
+    pub region: String,
+    pub live_boot_id: u64,
+    /// The Unix time from which the fleet may have purged the owner.
+    pub expires_at_ms: u64,
+    pub is_first: bool,
+    pub is_last: bool,
+    pub snapshot: Snapshot,
+}
+
+/// What a process had shown when it stopped.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ShutdownRecord {
+    pub incarnation: u64,
+    pub shown_dots: Vec<(NodeId, DotSet)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Transaction {
+        owner: NodeId,
+        first_dot: Dot,
+        change_count: u16,
+        #[serde(skip)]
+        changes: Bytes,
+    },
+    Page(Box<RowPage>),
+    Shutdown(ShutdownRecord),
+}
+
+impl Record {
+    /// Returns the record of a transaction, without its changes.
+    pub(crate) fn from_transaction(owner: NodeId, dots: DotRange) -> Self {
+        let (first_dot, change_count) = (dots.writer.get_dot(dots.start), (dots.end - dots.start) as u16);
+        Self::Transaction { owner, first_dot, change_count, changes: Bytes::new() }
+    }
+
+    /// Gives a decoded record its `encoded` changes, and validates both.
+    fn attach_changes(&mut self, encoded: Bytes) -> Result<(), InputError> {
+        let is_valid = match self {
+            Self::Transaction { first_dot, change_count, changes, .. } => {
+                *changes = encoded;
+                validate_changes(changes, usize::from(*change_count))?;
+                (1..=MAX_ATOMIC_CHANGES).contains(&usize::from(*change_count))
+                    && first_dot.version < VERSION_LIMIT - u64::from(*change_count)
+            }
+            Self::Page(page) => {
+                page.snapshot.entries = encoded;
+                page.snapshot.validate()?;
+                is_label(&page.node) && is_label(&page.region) && NodeId::from_name(&page.node) == page.snapshot.owner
+            }
+            Self::Shutdown(_) => true,
+        };
+        is_valid.then_some(()).ok_or_else(|| RejectionReason::Malformed.with_detail("a record has an invalid field"))
+    }
+}
+
+/// The records of the next frame.
+#[derive(Debug, Default)]
+pub(crate) struct FrameBuilder {
+    /// Each record with the length of its changes.
+    records: Vec<u8>,
+    changes: Vec<u8>,
+}
+
+impl FrameBuilder {
+    /// Appends `record`, whose `changes` are passed apart from it. Returns the size of both.
+    pub(crate) fn push_record(&mut self, record: &Record, changes: &[u8]) -> usize {
+        let previous_bytes = self.count_bytes();
+        self.records = encode_into(std::mem::take(&mut self.records), &(record, changes.len()));
+        self.changes.extend_from_slice(changes);
+        self.count_bytes() - previous_bytes
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.records.len() + self.changes.len()
+    }
+}
+
+/// One frame to append to the newest file and to sync.
+#[derive(Debug)]
+pub struct CheckpointWrite {
+    /// Create a file for it first.
+    pub starts_file: bool,
+    /// With it the newest file is complete, so delete all others after the sync.
+    pub completes_file: bool,
+    pub(crate) author: Author,
+    pub(crate) frame: FrameBuilder,
+}
+
+impl CheckpointWrite {
+    /// Returns the bytes of the frame. This compresses them, so call it on the thread that writes them.
+    pub fn encode(&self) -> Vec<u8> {
+        let records = append_block(Vec::new(), &self.frame.records);
+        let changes = BlockWriter::default().append_block(Vec::new(), self.frame.changes.as_slice());
+        let content = (self.author, to_bytes(&records), to_bytes(&changes));
+        let payload = append_checksum(encode_into(vec![FORMAT_VERSION], &content));
+        [(payload.len() as u32).to_le_bytes().as_slice(), &payload].concat()
+    }
+}
+
+/// The validated records of one frame.
+#[derive(Debug)]
+pub struct Frame {
+    /// It is `None` for the marker that starts each file and for a damaged frame, neither of which has a record.
+    pub(crate) author: Option<Author>,
+    pub(crate) records: Vec<Record>,
+}
+
+impl Frame {
+    const MARKER: Self = Self { author: None, records: Vec::new() };
+
+    fn decode(payload: &Bytes) -> Result<Self, InputError> {
+        let Some((&FORMAT_VERSION, content)) = verify_checksum(payload)?.split_first() else {
+            return Err(RejectionReason::Malformed.with_detail("a frame has another format version"));
+        };
+        let (author, records, changes): (Author, &[u8], &[u8]) = decode(content)?;
+        let encoded_records = read_block(&payload.slice_ref(records), MAX_FRAME_BYTES)?;
+        let mut changes = read_block(&payload.slice_ref(changes), MAX_FRAME_BYTES)?;
+        let (mut rest, mut records) = (&encoded_records[..], Vec::new());
+        while !rest.is_empty() {
+            let (mut record, length): (Record, usize);
+            ((record, length), rest) = postcard::take_from_bytes(rest)?;
+            record.attach_changes(changes.split_to(length.min(changes.len())))?;
+            records.push(record);
+        }
+        Ok(Self { author: Some(author), records })
+    }
+}
+
+/// Returns the next payload of `file`, unless the file has ended, is torn or cannot be read.
+fn read_payload(file: &mut impl Read) -> Option<Bytes> {
+    let mut length = [0; 4];
+    file.read_exact(&mut length).ok()?;
+    let length = Some(u32::from_le_bytes(length) as usize).filter(|length| (1..=MAX_FRAME_BYTES).contains(length))?;
+    let mut payload = vec![0; length];
+    file.read_exact(&mut payload).ok()?;
+    Some(payload.into())
+}
+
+/// Decodes and validates `files`, oldest first, for [`crate::Node::start_checkpoint`]. It skips what is damaged.
+pub fn read_frames(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = Frame> {
+    let decode_frame = |payload| {
+        contain_panic(|| Frame::decode(&payload)).unwrap_or_else(|error| {
+            tracing::warn!(error = error.detail, "ignoring a frame of the checkpoint");
+            Frame::MARKER
+        })
+    };
+    files.flat_map(move |mut file| {
+        [Frame::MARKER].into_iter().chain(std::iter::from_fn(move || read_payload(&mut file)).map(decode_frame))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{WRITER, create_changes};
+
+    const AUTHOR: Author = Author { cluster_id: 1, node: NodeId(2) };
+
+    fn encode_frame(version: u64, changes: &[u8]) -> Vec<u8> {
+        let mut frame = FrameBuilder::default();
+        frame.push_record(&Record::from_transaction(NodeId(3), WRITER.get_dot(version).into()), changes);
+        CheckpointWrite { starts_file: false, completes_file: false, author: AUTHOR, frame }.encode()
+    }
+
+    fn read_versions(file: &[u8]) -> Vec<u64> {
+        let get_version = |record| match record {
+            Record::Transaction { first_dot, .. } => first_dot.version,
+            record => panic!("unexpected {record:?}"),
+        };
+        read_frames([file].into_iter()).flat_map(|frame| frame.records).map(get_version).collect()
+    }
+
+    #[test]
+    fn truncation_or_a_flipped_bit_loses_frames_and_changes_none() {
+        let file = [5, 6, 7].map(|version| encode_frame(version, &create_changes("a").encoded)).concat();
+        let frame_bytes = file.len() / 3;
+        for offset in 0..file.len() {
+            let (frame_index, mut damaged) = (offset / frame_bytes, file.clone());
+            assert_eq!(read_versions(&file[..offset]), [5, 6, 7][..frame_index]);
+            damaged[offset] ^= 1 << (offset % 8);
+            let mut expected = vec![5, 6, 7];
+            if offset % frame_bytes < 4 {
+                expected.truncate(frame_index)
+            } else {
+                _ = expected.remove(frame_index)
+            }
+            assert_eq!(read_versions(&damaged), expected, "at offset {offset}");
+        }
+    }
+
+    #[test]
+    fn frame_with_an_invalid_change_is_skipped() {
+        let file = [encode_frame(5, &create_changes("a").encoded[1..]), encode_frame(6, &create_changes("a").encoded)];
+        assert_eq!(read_versions(&file.concat()), [6]);
+    }
+}

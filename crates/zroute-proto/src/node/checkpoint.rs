@@ -1,0 +1,43 @@
+//! The driver's calls for the checkpoint of other owners' replicas.
+
+use super::Node;
+use crate::checkpoint::{CheckpointWrite, Frame};
+use crate::timers::{Time, Timer};
+
+impl Node {
+    /// Returns whether the table lacks replicas that the checkpoint may have. Otherwise the driver need not read that.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.replicas.needs_checkpoint()
+    }
+
+    /// Restores the replicas in `frames`, and emits [`crate::Event::WriteCheckpoint`] from now on. A driver that keeps a
+    /// checkpoint calls it directly after [`Self::new`].
+    ///
+    /// `is_original_disk` tells that the data directory is not known to be a copy.
+    pub fn start_checkpoint(&mut self, frames: impl Iterator<Item = Frame>, is_original_disk: bool) {
+        self.replicas.start_checkpoint(&mut self.env, frames, is_original_disk);
+        self.replicas.get_table().iter_regions().for_each(|(region, name)| self.topology.add_region(region, name));
+    }
+
+    /// Handles the end of the outstanding [`crate::Event::WriteCheckpoint`].
+    pub fn handle_checkpoint_result(&mut self, now: Time, is_written: bool) {
+        self.observe_time(now);
+        self.replicas.handle_checkpoint_result(&mut self.env, is_written);
+    }
+
+    /// Returns the last write of a clean shutdown, which follows the outstanding one. The node must not run afterwards.
+    pub fn finish_checkpoint(&mut self) -> Option<CheckpointWrite> {
+        self.replicas.finish_checkpoint(&self.env)
+    }
+
+    pub(super) fn advance_checkpoint(&mut self) {
+        self.env.timers.schedule(Timer::Checkpoint, self.replicas.get_checkpoint_slice_time());
+        if !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
+            return;
+        }
+        let (now, is_fresh) = (self.env.now, self.get_state().is_fresh());
+        let expiry_time = self.replicas.expire_detached_replicas(&mut self.env, is_fresh);
+        let deadline = self.replicas.advance_checkpoint(&mut self.env, |index| self.detector.get_dead_time(now, index));
+        self.env.timers.schedule(Timer::Checkpoint, deadline.min(expiry_time));
+    }
+}

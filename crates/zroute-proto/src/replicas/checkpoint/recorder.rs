@@ -1,0 +1,414 @@
+//! What goes into the checkpoint, and when.
+//!
+//! A small transaction is appended as it is applied. After any other change, and while the buffer is full, the owner is
+//! queued, and a page with its unsaved rows follows. Each file begins with a **rewrite** of all owners beside those records,
+//! at whose end the earlier files are obsolete.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zroute_table::{OwnerIndex, RegionIndex};
+
+use super::get_author;
+use crate::checkpoint::{CheckpointWrite, Frame, FrameBuilder, Record, RowPage};
+use crate::data::label::NodeId;
+use crate::data::page::PageReply;
+use crate::data::replica::Replica;
+use crate::encoding::HashMap;
+use crate::environment::Environment;
+use crate::event::Event;
+use crate::identity::dots::{DotRange, DotSet};
+use crate::rate_limiter::{Rate, RateLimiter};
+use crate::replicas::{OwnerState, ReplicaStore};
+use crate::timers::{NEVER, Time, Timer, millis};
+
+/// Writes of less than [`FRAME_BYTES`]. A change waits for at most one interval, and on a quiet node not at all.
+const WRITE_RATE: Rate = Rate { per_second: 1, burst: 32 };
+/// The size from which a frame is written at once. A sync of the log can wait behind one write.
+const FRAME_BYTES: usize = 256 << 10;
+/// The buffer's size from which transactions only queue their owners, as while the disk stalls.
+const MAX_BUFFERED_BYTES: usize = 4 << 20;
+/// Each page costs a scan of its owner, and blocks the protocol for its copy.
+const MAX_PAGE_BYTES: usize = 512 << 10;
+/// The work after which a slice ends, in copied rows.
+const SLICE_ROWS: usize = 1000;
+/// The pause after a slice for each row, which limits copying to 100,000 rows a second.
+const ROW_INTERVAL: Duration = Duration::from_micros(10);
+/// The work of a page besides its rows, and the scanned rows that count as a copied one.
+const PAGE_BASE_ROWS: usize = 4;
+const SCANNED_ROWS_PER_COPY: usize = 16;
+/// The pause after a slice that has found only partly applied owners.
+const BLOCKED_RETRY_INTERVAL: Duration = millis(250);
+const MIN_FAILURE_BACKOFF: Duration = millis(1000);
+const MAX_FAILURE_BACKOFF: Duration = millis(60_000);
+/// Pages expire with the retention period, so a file is rewritten this many times within it.
+const REWRITES_PER_RETENTION: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DiskState {
+    Idle,
+    Writing,
+    /// Nothing is recorded until a new file begins at this time.
+    Failed(Time),
+}
+
+/// Why an owner is copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CopyCause {
+    Change,
+    Rewrite,
+}
+
+/// An owner whose pages are being appended.
+#[derive(Debug)]
+struct OwnerCopy {
+    index: OwnerIndex,
+    id: NodeId,
+    cause: CopyCause,
+    /// The dots that the pages so far account for.
+    covered: DotSet,
+}
+
+#[derive(Debug, Default)]
+struct OwnerProgress {
+    /// The dots that a replay of the records so far has seen.
+    saved: DotSet,
+    is_queued: bool,
+}
+
+/// The newest file.
+#[derive(Debug, Default)]
+struct FileProgress {
+    is_created: bool,
+    /// The owners that the rewrite has not reached. It is `None` once a write has completed the file.
+    unwritten_owners: Option<VecDeque<(OwnerIndex, NodeId)>>,
+    rewritten_bytes: usize,
+    changed_bytes: usize,
+    started_at: Time,
+}
+
+impl FileProgress {
+    /// Returns whether the changes take longer to replay than the rewrite's pages.
+    fn is_outgrown(&self, env: &Environment) -> bool {
+        self.changed_bytes > self.rewritten_bytes.max(env.config.page_limits.max_page_bytes)
+    }
+}
+
+#[derive(Debug)]
+pub(in crate::replicas) struct Recorder {
+    frame: FrameBuilder,
+    file: FileProgress,
+    owners: HashMap<OwnerIndex, OwnerProgress>,
+    changed_owners: VecDeque<(OwnerIndex, NodeId)>,
+    copy: Option<OwnerCopy>,
+    /// The two queues take turns.
+    last_cause: CopyCause,
+    next_slice_at: Time,
+    disk: DiskState,
+    write_limiter: RateLimiter,
+    failure_backoff: Duration,
+}
+
+impl Recorder {
+    fn new(owners: HashMap<OwnerIndex, OwnerProgress>) -> Self {
+        Self {
+            frame: FrameBuilder::default(),
+            file: FileProgress::default(),
+            owners,
+            changed_owners: VecDeque::new(),
+            copy: None,
+            last_cause: CopyCause::Rewrite,
+            next_slice_at: Time::ZERO,
+            disk: DiskState::Idle,
+            write_limiter: RateLimiter::default(),
+            failure_backoff: MIN_FAILURE_BACKOFF,
+        }
+    }
+
+    fn record_transaction(&mut self, env: &mut Environment, member: &OwnerState, dots: DotRange, changes: &[u8]) {
+        let buffered_bytes = self.frame.count_bytes();
+        if buffered_bytes >= MAX_BUFFERED_BYTES || matches!(self.disk, DiskState::Failed(_)) {
+            return self.queue_owner(member);
+        }
+        self.file.changed_bytes += self.frame.push_record(&Record::from_transaction(member.id, dots), changes);
+        if buffered_bytes == 0 || (buffered_bytes < FRAME_BYTES && self.frame.count_bytes() >= FRAME_BYTES) {
+            env.timers.schedule(Timer::Checkpoint, env.now);
+        }
+        // A replay skips a transaction whose writer it does not know.
+        match self.owners.get_mut(&member.index).filter(|owner| owner.saved.get_writer_end(dots.writer) > 0) {
+            Some(owner) => owner.saved.insert(dots),
+            None => self.queue_owner(member),
+        }
+    }
+
+    /// Records that another owner's replica may have unsaved dots.
+    pub(in crate::replicas) fn queue_owner(&mut self, member: &OwnerState) {
+        let owner = self.owners.entry(member.index).or_default();
+        if !owner.is_queued && !owner.saved.is_superset(member.replica.get_seen()) {
+            owner.is_queued = true;
+            self.changed_owners.push_back((member.index, member.id));
+        }
+    }
+
+    /// Records that an owner's replica is empty, so that its next page depends on no earlier one, which may expire.
+    pub(in crate::replicas) fn forget_owner(&mut self, index: OwnerIndex) {
+        self.owners.remove(&index);
+        self.copy.take_if(|copy| copy.index == index);
+    }
+
+    /// Returns when the next owner is to be copied.
+    fn get_slice_time(&self) -> Time {
+        let has_work = self.copy.is_some() || self.count_queued_owners() > 0;
+        let has_capacity = self.frame.count_bytes() < FRAME_BYTES && !matches!(self.disk, DiskState::Failed(_));
+        if has_work && has_capacity { self.next_slice_at } else { NEVER }
+    }
+
+    fn count_queued_owners(&self) -> usize {
+        self.changed_owners.len() + self.file.unwritten_owners.as_ref().map_or(0, VecDeque::len)
+    }
+
+    fn take_next_copy(&mut self) -> Option<OwnerCopy> {
+        if self.copy.is_some() {
+            return self.copy.take();
+        }
+        let is_rewrite_next = self.last_cause == CopyCause::Change || self.changed_owners.is_empty();
+        let unwritten = self.file.unwritten_owners.as_mut().filter(|_| is_rewrite_next).and_then(VecDeque::pop_front);
+        self.last_cause = if unwritten.is_some() { CopyCause::Rewrite } else { CopyCause::Change };
+        let (index, id) = unwritten.or_else(|| self.changed_owners.pop_front())?;
+        let owner = self.owners.entry(index).or_default();
+        match self.last_cause {
+            CopyCause::Change => owner.is_queued = false,
+            CopyCause::Rewrite => owner.saved = DotSet::default(),
+        }
+        Some(OwnerCopy { index, id, cause: self.last_cause, covered: DotSet::default() })
+    }
+
+    /// Queues a partly applied owner again. The earlier files stay for it, until the newest is due for a rewrite itself.
+    fn postpone_copy(&mut self, env: &Environment, member: &OwnerState, cause: CopyCause) {
+        let keeps_earlier_files = cause == CopyCause::Rewrite && !self.file.is_outgrown(env);
+        match self.file.unwritten_owners.as_mut().filter(|_| keeps_earlier_files) {
+            Some(owners) => owners.push_back((member.index, member.id)),
+            None => self.queue_owner(member),
+        }
+    }
+
+    fn is_rewrite_finished(&self) -> bool {
+        self.file.unwritten_owners.as_ref().is_some_and(VecDeque::is_empty)
+            && self.copy.as_ref().is_none_or(|copy| copy.cause == CopyCause::Change)
+    }
+
+    fn take_write(&mut self, env: &Environment) -> CheckpointWrite {
+        let (starts_file, completes_file) = (!self.file.is_created, self.is_rewrite_finished());
+        self.file.unwritten_owners.take_if(|_| completes_file);
+        (self.file.is_created, self.disk) = (true, DiskState::Writing);
+        CheckpointWrite { starts_file, completes_file, author: get_author(env), frame: std::mem::take(&mut self.frame) }
+    }
+
+    /// Passes the frame to the driver if that is due. Returns when to try again.
+    fn flush_frame(&mut self, env: &mut Environment) -> Time {
+        let has_content = self.frame.count_bytes() > 0 || !self.file.is_created || self.is_rewrite_finished();
+        if self.disk != DiskState::Idle || !has_content {
+            return NEVER;
+        }
+        if self.frame.count_bytes() < FRAME_BYTES
+            && let Err(delay) = self.write_limiter.admit(env.now, WRITE_RATE, 1)
+        {
+            return env.now + delay;
+        }
+        let write = self.take_write(env);
+        env.counters.checkpoint_rewrites += u64::from(write.completes_file);
+        env.events.push_back(Event::WriteCheckpoint(write));
+        NEVER
+    }
+
+    /// Returns when the next file begins.
+    fn get_rewrite_time(&self, env: &Environment) -> Time {
+        match self.disk {
+            DiskState::Failed(retry_at) => retry_at,
+            _ if self.file.unwritten_owners.is_some() => NEVER,
+            _ if self.file.is_outgrown(env) => env.now,
+            _ => self.file.started_at.saturating_add(env.config.retention / REWRITES_PER_RETENTION),
+        }
+    }
+}
+
+impl ReplicaStore {
+    /// Returns whether the table lacks replicas that the checkpoint may have.
+    pub(crate) fn needs_checkpoint(&self) -> bool {
+        self.saved_state.previous_incarnation.is_none() || self.saved_state.has_lost_replicas
+    }
+
+    /// Restores `frames`, and records changes from now on.
+    pub(crate) fn start_checkpoint(
+        &mut self,
+        env: &mut Environment,
+        frames: impl Iterator<Item = Frame>,
+        is_original_disk: bool,
+    ) {
+        let shutdown = self.restore_frames(env, frames);
+        if is_original_disk && self.saved_state.previous_incarnation.is_none() {
+            self.shown_dots = shutdown.map(Into::into).unwrap_or_default();
+        }
+        let replicas = self.detached.by_owner.values().map(|detached| &detached.replica);
+        let owners = replicas
+            .map(|replica| (replica.index, OwnerProgress { saved: replica.get_seen().clone(), is_queued: false }));
+        let mut recorder = Box::new(Recorder::new(owners.collect()));
+        self.begin_file(env, &mut recorder);
+        self.checkpoint = Some(recorder);
+        env.timers.schedule(Timer::Checkpoint, env.now);
+    }
+
+    fn begin_file(&self, env: &Environment, recorder: &mut Recorder) {
+        let members = self.iter().filter(|member| member.id != env.id).map(|member| &member.replica);
+        let replicas = members.chain(self.detached.by_owner.values().map(|detached| &detached.replica));
+        let unwritten_owners = Some(replicas.map(|replica| (replica.index, replica.owner)).collect());
+        recorder.file = FileProgress { unwritten_owners, started_at: env.now, ..FileProgress::default() };
+        if matches!(recorder.disk, DiskState::Failed(_)) {
+            recorder.disk = DiskState::Idle;
+        }
+    }
+
+    /// Records applied `changes`. Unless they are a whole transaction, the owner's copy follows that.
+    pub(in crate::replicas) fn record_changes(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        dots: DotRange,
+        changes: &[u8],
+        is_whole: bool,
+    ) {
+        match self.checkpoint.as_mut().filter(|_| index != env.own_index) {
+            Some(recorder) if is_whole => recorder.record_transaction(env, &self.members[index], dots, changes),
+            Some(recorder) => recorder.queue_owner(&self.members[index]),
+            None => {}
+        }
+    }
+
+    /// Returns when the next owner is to be copied, which any commit can change.
+    pub(crate) fn get_checkpoint_slice_time(&self) -> Time {
+        self.checkpoint.as_ref().map_or(NEVER, |recorder| recorder.get_slice_time())
+    }
+
+    /// Does the work that is due. `get_dead_time` tells for how long a member has been dead. Returns the next deadline.
+    pub(crate) fn advance_checkpoint(
+        &mut self,
+        env: &mut Environment,
+        get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
+    ) -> Time {
+        let Some(mut recorder) = self.checkpoint.take() else { return NEVER };
+        if recorder.get_rewrite_time(env) <= env.now {
+            self.begin_file(env, &mut recorder);
+        }
+        if recorder.get_slice_time() <= env.now {
+            self.copy_slice(env, &mut recorder, get_dead_time);
+        }
+        let deadline = recorder.flush_frame(env).min(recorder.get_slice_time()).min(recorder.get_rewrite_time(env));
+        self.checkpoint = Some(recorder);
+        deadline
+    }
+
+    fn copy_slice(
+        &self,
+        env: &Environment,
+        recorder: &mut Recorder,
+        get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
+    ) {
+        let (mut row_count, mut blocked_count) = (0, 0);
+        while row_count < SLICE_ROWS
+            && (recorder.copy.is_some() || blocked_count < recorder.count_queued_owners())
+            && let Some(copy) = recorder.take_next_copy()
+        {
+            match self.members.get(copy.index).filter(|member| member.id == copy.id) {
+                Some(member) if member.is_sliced || member.replica.is_loading || member.unfinished_merge.is_some() => {
+                    recorder.postpone_copy(env, member, copy.cause);
+                    blocked_count += 1;
+                }
+                Some(member) => {
+                    // An unverified death starts no retention period.
+                    let dead_time = get_dead_time(copy.index).filter(|_| !member.may_be_alive()).unwrap_or_default();
+                    let remaining_ms = env.config.retention.saturating_sub(dead_time).as_millis();
+                    let expires_at_ms =
+                        env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX));
+                    row_count += self.copy_page(env, recorder, copy, &member.replica, member.region, expires_at_ms);
+                }
+                None => {
+                    let Some(detached) = self.detached.by_owner.get(&copy.id) else { continue };
+                    row_count +=
+                        self.copy_page(env, recorder, copy, &detached.replica, detached.region, detached.expires_at_ms);
+                }
+            }
+        }
+        let is_blocked = row_count == 0 && blocked_count > 0;
+        recorder.next_slice_at =
+            env.now + if is_blocked { BLOCKED_RETRY_INTERVAL } else { ROW_INTERVAL * row_count as u32 };
+    }
+
+    /// Appends the next page of `copy`, unless `replica` is saved. Returns the work in rows.
+    fn copy_page(
+        &self,
+        env: &Environment,
+        recorder: &mut Recorder,
+        copy: OwnerCopy,
+        replica: &Replica,
+        region: RegionIndex,
+        expires_at_ms: u64,
+    ) -> usize {
+        let (table, saved) = (&self.store.table, &mut recorder.owners.entry(copy.index).or_default().saved);
+        if saved.is_superset(replica.get_seen()) {
+            return 0;
+        }
+        let (is_first, cause) = (copy.covered.is_empty(), copy.cause);
+        let max_bytes = env.config.page_limits.max_page_bytes.min(MAX_PAGE_BYTES);
+        let mut snapshot = match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes) {
+            PageReply::Page(page) => {
+                page.snapshot.history.records.iter().for_each(|record| saved.insert(record.get_dot()));
+                recorder.copy = Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy });
+                page.snapshot
+            }
+            PageReply::Last(snapshot) => {
+                saved.insert_all(&snapshot.seen);
+                *snapshot
+            }
+        };
+        let (entries, row_count) = (std::mem::take(&mut snapshot.entries), snapshot.sent.count_dots() as usize);
+        let page = RowPage {
+            node: table.get_owner_name(replica.index).into(),
+            region: table.iter_regions().find(|(index, _)| *index == region).map_or("", |(_, name)| name).into(),
+            live_boot_id: replica.history.get_live_boot_id(),
+            expires_at_ms,
+            is_first,
+            is_last: recorder.copy.is_none(),
+            snapshot,
+        };
+        let byte_count = recorder.frame.push_record(&Record::Page(Box::new(page)), &entries);
+        match cause {
+            CopyCause::Change => recorder.file.changed_bytes += byte_count,
+            CopyCause::Rewrite => recorder.file.rewritten_bytes += byte_count,
+        }
+        PAGE_BASE_ROWS + row_count + table.get_row_count(replica.index) / SCANNED_ROWS_PER_COPY
+    }
+
+    /// Handles the end of a write. After a failure the file may be torn, so a later one repeats all owners.
+    pub(crate) fn handle_checkpoint_result(&mut self, env: &mut Environment, is_written: bool) {
+        let Some(recorder) = &mut self.checkpoint else { return };
+        if is_written {
+            recorder.disk = DiskState::Idle;
+            if recorder.file.unwritten_owners.is_none() {
+                recorder.failure_backoff = MIN_FAILURE_BACKOFF;
+            }
+        } else {
+            recorder.disk = DiskState::Failed(env.now + recorder.failure_backoff);
+            recorder.failure_backoff = MAX_FAILURE_BACKOFF.min(2 * recorder.failure_backoff);
+            (recorder.frame, recorder.file, recorder.copy) = Default::default();
+            recorder.owners.values_mut().for_each(|owner| owner.saved = DotSet::default());
+        }
+        env.timers.schedule(Timer::Checkpoint, env.now);
+    }
+
+    /// Returns the last write, which ends with the shutdown record.
+    pub(crate) fn finish_checkpoint(&mut self, env: &Environment) -> Option<CheckpointWrite> {
+        let mut recorder = self.checkpoint.take()?;
+        recorder.frame.push_record(&Record::Shutdown(self.create_shutdown_record(env)), &[]);
+        Some(recorder.take_write(env))
+    }
+}

@@ -1,0 +1,142 @@
+//! The replay of a checkpoint into detached replicas. A record that does not apply is skipped, like a lost message.
+
+use std::collections::hash_map::Entry;
+
+use zroute_table::MAX_OWNERS;
+
+use super::detached::{DETACHED_STATE, DetachedReplica};
+use super::get_author;
+use crate::checkpoint::{Frame, Record, RowPage, ShutdownRecord};
+use crate::data::change::ChangeIter;
+use crate::data::label::NodeId;
+use crate::data::replica::Replica;
+use crate::data::snapshot::Snapshot;
+use crate::encoding::HashSet;
+use crate::environment::Environment;
+use crate::identity::dots::{DotRange, DotSet};
+use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
+use crate::replicas::ReplicaStore;
+use crate::replicas::saved_state::PADDED_OWNER_BYTES;
+use crate::storage::{Role, StorageBudget, Usage};
+
+impl ReplicaStore {
+    /// Restores the owners that are no members. Returns the shutdown record, if nothing follows it.
+    pub(super) fn restore_frames(
+        &mut self,
+        env: &mut Environment,
+        frames: impl Iterator<Item = Frame>,
+    ) -> Option<ShutdownRecord> {
+        let member_ids: HashSet<NodeId> = self.iter().map(|member| member.id).collect();
+        let (mut pages, mut shutdown) = (Vec::new(), None);
+        for Frame { author, records } in frames {
+            shutdown = None;
+            if author != Some(get_author(env)) {
+                continue;
+            }
+            self.prefetch_transactions(&records);
+            for record in records {
+                match record {
+                    Record::Transaction { owner, first_dot, change_count, changes } => {
+                        let versions = first_dot.version..first_dot.version + u64::from(change_count);
+                        self.restore_transaction(env, owner, first_dot.writer.get_dots(versions), &changes);
+                    }
+                    Record::Page(page) if !member_ids.contains(&page.snapshot.owner) => {
+                        self.restore_page(env, *page, &mut pages);
+                    }
+                    Record::Page(_) => {}
+                    Record::Shutdown(record) => shutdown = Some(record),
+                }
+            }
+            self.store.table.commit();
+            while self.store.table.run_maintenance() {}
+        }
+        env.counters.restored_replicas += self.detached.by_owner.len() as u64;
+        shutdown
+    }
+
+    fn prefetch_transactions(&self, records: &[Record]) {
+        self.store.prefetch_changes(records.iter().filter_map(|record| match record {
+            Record::Transaction { owner, changes, .. } => {
+                self.detached.get_index(*owner).zip(ChangeIter(changes).next())
+            }
+            _ => None,
+        }));
+    }
+
+    /// Reserves the space for `added`, within the part of the table that is open to all owners. The fair shares stay free.
+    fn reserve_restored_rows(&mut self, env: &Environment, added: Usage) -> Option<()> {
+        let budget = self.get_storage_budget(env, env.own_index);
+        let budget = StorageBudget { owner: Usage::default(), member_count: MAX_OWNERS, ..budget };
+        budget.find_excess(Role::Receiver, added).is_none().then_some(())?;
+        self.store.table.reserve(added.row_count, added.byte_count).ok()
+    }
+
+    fn restore_transaction(&mut self, env: &Environment, owner: NodeId, dots: DotRange, changes: &[u8]) -> Option<()> {
+        let replica = &self.detached.by_owner.get(&owner)?.replica;
+        let is_admitted = replica.history.knows_writer(dots)
+            && !replica.get_seen().contains_range(dots)
+            && replica.get_seen().count_ranges() < MAX_VERSION_RANGES - 1
+            && replica.count_extra_entries() < MAX_REPLICA_TOMBSTONES;
+        is_admitted.then_some(())?;
+        let byte_count = changes.len() + replica.siblings.count_bytes();
+        self.reserve_restored_rows(env, Usage { row_count: (dots.end - dots.start) as usize, byte_count })?;
+        let (replica, dot_set) = (&mut self.detached.by_owner.get_mut(&owner)?.replica, DotSet::from(dots));
+        replica.history.expect_dots(&dot_set);
+        dots.iter()
+            .zip(ChangeIter(changes))
+            .for_each(|(dot, change)| replica.apply_change(&mut self.store, dot, change));
+        replica.history.record_dots(&dot_set);
+        Some(())
+    }
+
+    /// Adds `page` to the earlier `pages` of its owner, and merges all of them with the last.
+    fn restore_page(&mut self, env: &Environment, page: RowPage, pages: &mut Vec<Snapshot>) -> Option<()> {
+        let owner = page.snapshot.owner;
+        pages.retain(|earlier| {
+            !page.is_first && earlier.owner == owner && !earlier.sent.intersects(&page.snapshot.sent)
+        });
+        (env.get_unix_time_ms() < page.expires_at_ms).then_some(())?;
+        let detached = self.get_or_add_detached(&page)?;
+        detached.expires_at_ms = page.expires_at_ms;
+        detached.replica.history.set_live_boot_id(page.live_boot_id);
+        // Transactions between two pages need the writers.
+        detached.replica.history.insert_writers(&page.snapshot.history);
+        pages.push(page.snapshot);
+        if page.is_last { self.merge_restored_pages(env, &std::mem::take(pages)) } else { None }
+    }
+
+    fn get_or_add_detached(&mut self, page: &RowPage) -> Option<&mut DetachedReplica> {
+        let (owner, table) = (page.snapshot.owner, &mut self.store.table);
+        if let Entry::Vacant(entry) = self.detached.by_owner.entry(owner) {
+            let region = table.add_region(&page.region).ok()?;
+            let index = table.add_owner(&page.node, region).ok()?;
+            // The member's state later takes the same space.
+            let mut state = DETACHED_STATE.to_vec();
+            state.resize(PADDED_OWNER_BYTES, 0);
+            let _ = table.set_owner_state(index, &state);
+            entry.insert(DetachedReplica { replica: Replica::new(owner, index), region, expires_at_ms: 0 });
+        }
+        self.detached.by_owner.get_mut(&owner)
+    }
+
+    fn merge_restored_pages(&mut self, env: &Environment, pages: &[Snapshot]) -> Option<()> {
+        let last = pages.last()?;
+        let replica = &self.detached.by_owner.get(&last.owner)?.replica;
+        let received = pages.iter().fold(DotSet::default(), |received, page| received.union(&page.sent));
+        (replica.has_seen_omitted_entries(last, &received) && !replica.covers(&last.seen)).then_some(())?;
+        let iter_entries = || pages.iter().flat_map(Snapshot::iter_entries).filter(|(dot, _)| last.held.contains(*dot));
+        let unseen = iter_entries().filter(|(dot, _)| !replica.get_seen().contains(*dot));
+        let added = Usage::sum_upserts(unseen.map(|(_, change)| change));
+        let row_count = added.row_count + replica.siblings.count_entries();
+        let (index, byte_count) = (replica.index, added.byte_count + replica.siblings.count_bytes());
+        self.reserve_restored_rows(env, Usage { row_count, byte_count })?;
+        let replica = &mut self.detached.by_owner.get_mut(&last.owner)?.replica;
+        replica.prepare_entries(last).then_some(())?;
+        // New rows get their standings as they are stored.
+        replica.history.changes.has_new_standings &= self.store.table.get_row_count(index) > 0;
+        self.store.table.reserve_owner_rows(index, last.held.count_dots() as usize);
+        replica.apply_entries(&mut self.store, iter_entries());
+        replica.finish_merge(&mut self.store, last);
+        Some(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The files of the checkpoint of other servers' rows: `checkpoint.N`, of which only the highest `N` is written.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use zroute_proto::checkpoint::{CheckpointWrite, MAX_FILE_COUNT};
+
+use super::data_directory::sync_parent_directory;
+
+const FILE_PREFIX: &str = "checkpoint.";
+/// A file is deleted in steps of this size, since a sync of the log can wait for the release of its blocks.
+const TRUNCATION_STEP_BYTES: u64 = 4 << 20;
+/// The log's reserve is this and twice its size.
+const MIN_FREE_BYTES: u64 = 256 << 10;
+
+pub(super) struct CheckpointFiles {
+    /// The files are beside the log.
+    log_path: PathBuf,
+    /// The newest file, unless a write has failed since its creation.
+    open_file: Option<(File, PathBuf)>,
+    /// The size of the files besides that one.
+    earlier_bytes: u64,
+}
+
+impl CheckpointFiles {
+    pub(super) fn new(log_path: PathBuf) -> Self {
+        Self { log_path, open_file: None, earlier_bytes: 0 }
+    }
+
+    fn get_path(&self, number: u64) -> PathBuf {
+        self.log_path.with_file_name(format!("{FILE_PREFIX}{number}"))
+    }
+
+    /// Returns the numbers of the files in ascending order.
+    fn list_numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(self.log_path.with_file_name(""))? {
+            let name = entry?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)?.parse::<u32>().ok());
+            numbers.extend(number.map(u64::from).filter(|number| self.get_path(*number).ends_with(&name)));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Opens all files for reading, oldest first.
+    pub(super) fn open_files(&self) -> io::Result<Vec<File>> {
+        self.list_numbers()?.into_iter().map(|number| File::open(self.get_path(number))).collect()
+    }
+
+    /// Deletes all files but the newest `kept_count`.
+    pub(super) fn delete_files(&self, kept_count: usize) -> io::Result<()> {
+        self.list_numbers()?.into_iter().rev().skip(kept_count).try_for_each(|number| self.delete_file(number))
+    }
+
+    fn delete_file(&self, number: u64) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(self.get_path(number));
+        fs::remove_file(self.get_path(number))?;
+        // A backup may be a hard link.
+        let Some(file) = file.ok().filter(|file| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)) else {
+            return Ok(());
+        };
+        let mut steps = (1..file.metadata()?.len().div_ceil(TRUNCATION_STEP_BYTES)).rev();
+        steps.try_for_each(|step| file.set_len(step * TRUNCATION_STEP_BYTES).and_then(|()| file.sync_data()))
+    }
+
+    fn measure_file(&self, number: u64) -> u64 {
+        self.get_path(number).metadata().map_or(0, |metadata| metadata.len())
+    }
+
+    /// Creates the next file, or opens the newest if that is empty.
+    fn create_file(&mut self) -> io::Result<(File, PathBuf)> {
+        let mut numbers = self.list_numbers()?;
+        let number = numbers.pop_if(|last| self.measure_file(*last) == 0);
+        let path = self.get_path(number.unwrap_or(numbers.last().map_or(1, |last| last + 1)));
+        let file = OpenOptions::new().create(true).append(true).open(&path)?;
+        sync_parent_directory(&path)?;
+        while numbers.len() >= MAX_FILE_COUNT {
+            self.delete_file(numbers.remove(1))?;
+        }
+        self.earlier_bytes = numbers.into_iter().map(|number| self.measure_file(number)).sum();
+        Ok((file, path))
+    }
+
+    /// Returns whether the free space after `added_bytes` is at least the size of all files, and the log's reserve.
+    fn has_free_space(&self, path: &Path, added_bytes: u64) -> io::Result<bool> {
+        let (file_bytes, file_system) = (self.earlier_bytes + path.metadata()?.len(), rustix::fs::statvfs(path)?);
+        let reserved_bytes = MIN_FREE_BYTES + 2 * self.log_path.metadata().map_or(0, |metadata| metadata.len());
+        let free_bytes = file_system.f_bavail.saturating_mul(file_system.f_frsize);
+        Ok(free_bytes >= added_bytes + reserved_bytes.max(file_bytes + added_bytes))
+    }
+
+    fn delete_earlier_files(&mut self) -> io::Result<()> {
+        self.delete_files(1).map(|()| self.earlier_bytes = 0)
+    }
+
+    /// Fails if the file at `path` must not grow by `added_bytes`, or if another program has deleted it. The earlier
+    /// files give way to it and to the log, unless they are too small to matter.
+    fn reserve_space(&mut self, path: &Path, added_bytes: u64) -> io::Result<()> {
+        if self.earlier_bytes > MIN_FREE_BYTES && !self.has_free_space(path, added_bytes)? {
+            self.delete_earlier_files()?;
+        }
+        let has_space = self.has_free_space(path, added_bytes)?;
+        has_space
+            .then_some(())
+            .ok_or_else(|| io::Error::new(ErrorKind::StorageFull, "the free space is kept for the log"))
+    }
+
+    /// Makes `write` durable. After an error, only a write that starts a file can succeed.
+    pub(super) fn write_frame(&mut self, write: &CheckpointWrite) -> io::Result<()> {
+        let (mut file, path) = match self.open_file.take() {
+            _ if write.starts_file => self.create_file()?,
+            file => file.ok_or_else(|| io::Error::other("the previous write has failed"))?,
+        };
+        let bytes = write.encode();
+        self.reserve_space(&path, bytes.len() as u64)?;
+        file.write_all(&bytes)?;
+        file.sync_data()?;
+        // Only the next start reads the file.
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        if write.completes_file {
+            self.delete_earlier_files()?;
+        }
+        self.open_file = Some((file, path));
+        Ok(())
+    }
+}
