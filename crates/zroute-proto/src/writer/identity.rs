@@ -92,10 +92,9 @@ impl LocalWriter {
                 && history.get_lineage().is_after_all_others(dots.writer)
                 && history.get_seen().select_writer(dots.writer) == (*dots).into()
         };
-        let (last_writer, previous) =
-            (history.get_lineage().get_last_writer(), writers.assigned.last().copied().filter(continues));
-        // The log can have transactions that the previous process did not flood.
-        self.announce_dots(cx, history.get_seen().select_writer(last_writer));
+        let previous = writers.assigned.last().copied().filter(continues);
+        // The log can have transactions that the previous process did not flood, also of a writer that it has abandoned.
+        self.announce_dots(cx, history.get_seen().clone());
         match previous {
             Some(DotRange { writer, start, end }) => {
                 (self.identity.writer, self.identity.start, self.identity.has_ended) = (writer, start, false);

@@ -1,0 +1,12 @@
+# K761: a start does not announce an abandoned write
+
+**Found by** seed 35 of `verdicts_reach_every_node_whatever_the_disk_does`, once the checkpoint had changed that test's schedule. No checkpoint was read in that run.
+
+**Symptom.** A peer masks a healthy owner for a missing stop, 4 s after that owner's restart.
+
+**Cause.** A write that was abandoned on a stalled disk took effect at the restart. The start announced only the dots of its last writer, and that write was an earlier one's. The peer
+heard of it 2 s later by anti-entropy, while its fetch of that owner was backing off for versions that no node had.
+
+**Fix.** A start announces the highest ranges of all its dots.
+
+**Not verified** on the failing schedule, which any change of a packet replaces, and no scripted test exists. The fetch still backs off when a neighbor reports new versions.
