@@ -14,7 +14,8 @@ use crate::network::Input;
 /// A digest has one bucket for about this many members.
 const MEMBERS_PER_BUCKET: usize = 8;
 /// The clocks, the summary of the sender and the checksum in a heartbeat packet.
-const FIXED_HEARTBEAT_BYTES: usize = 80;
+const FIXED_HEARTBEAT_BYTES: usize = 60;
+const SECTION_HEADER_BYTES: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, EnumIter, IntoStaticStr)]
 pub(crate) enum Work {
@@ -26,6 +27,8 @@ pub(crate) enum Work {
     Change,
     /// A flooded link record. Their rate is bounded in a fleet of any size.
     Notice,
+    /// The members of one region in a heartbeat packet.
+    HeartbeatSection,
     /// The amount of this and of each later kind grows with the number of members.
     HeartbeatByte,
     /// An entry of the link map in anti-entropy.
@@ -49,7 +52,8 @@ impl Work {
             Self::ReceivedPacket => 3000,
             Self::SentPacket => 5000,
             Self::Change => 2200,
-            Self::HeartbeatByte => 60,
+            Self::HeartbeatSection => 1700,
+            Self::HeartbeatByte => 45,
             Self::Notice | Self::LinkRecord => 5000,
             Self::ComparedMember => 40,
             Self::RoutedItem => 700,
@@ -108,8 +112,10 @@ impl WorkCounts {
     pub(crate) fn add_member_work(&mut self, input: &Input) {
         match input {
             Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
-                Ok(Datagram::Heartbeats(_)) => {
-                    self[Work::HeartbeatByte] += bytes.len().saturating_sub(FIXED_HEARTBEAT_BYTES)
+                Ok(Datagram::Heartbeats(packet)) => {
+                    let header_bytes = FIXED_HEARTBEAT_BYTES + SECTION_HEADER_BYTES * packet.sections.len();
+                    self[Work::HeartbeatSection] += packet.sections.len();
+                    self[Work::HeartbeatByte] += bytes.len().saturating_sub(header_bytes);
                 }
                 Ok(Datagram::Data { items, .. }) => {
                     let notices = split_items(items).flatten().filter(|item| item.first() == Some(&NOTICE_KIND));
