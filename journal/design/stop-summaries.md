@@ -123,6 +123,13 @@ that has had no summary. If that node has just started and already has the new r
 
 ## Two processes of one boot
 
-A node keeps one heartbeat for each name, so the nearer process hides the other. This stays open as K752. If the other process is cut off, no design avoids it: the node has the same inputs as
-in a run without that process. If it is only behind a slow path, a heartbeat for each process would show its stop. A relay could also pass the two on in turns, which adds one's lag to the other's
-at each hop. Neither was built: the processes now meet within about a second, and the survivor's summary has the stop once it has merged it.
+A node keeps one heartbeat for each name, so the nearer process hides the other. This stays open as K752. Let A keep the name, and B have the stop.
+
+| B is | Can a node that hears A end the route in 5 s? |
+| --- | --- |
+| Cut off | No. The node has the inputs of a run without B, in which the route must stay |
+| Connected, and not yet fenced | With a heartbeat for each process, yes. But this lasts about 1 s, less than the timeout |
+| Fenced, and handing a bulk stop over on a slow path | Not by heartbeats, since B sends none. Its last one looks the same as that of a process which has died with its stop. The node asks A, and must accept the answer, or a lost stop would mask for ever |
+
+So a heartbeat for each process, the obvious fix, gains nothing. Only the last row can be fixed, and only at A, which B tells of its dots at once: A could publish a summary that no replica covers until it has
+merged them. That was not built. B does not say whether its dots include a stop, so each slow handover would mask a healthy server, which is K11.

@@ -24,3 +24,7 @@ Requests and replies for overdue heartbeats are limited for each link, and nothi
 That interval also slows the repair of heartbeats in every fleet. A bound on a node's links to joiners was not tried.
 
 **Test.** `cold_start_over_slow_uplinks_masks_no_owner` has 36 hosts and 2.5 Mbit/s, and is expected to fail.
+
+**Summaries made it worse.** In seed 2477 of e89cbb2e, 85 hosts start over 10 Mbit/s, and one was still masked at 20 s. The first guess, an overdue summary of an earlier process, was wrong: no host had restarted.
+A small reply repeated the summaries of the last 9 s, which after a start are all of them. That made replies about 750 bytes instead of 150, ten times a second on 130 links, and kept a queue of 3 s.
+Replies now leave out a member's first summary, which a neighbor requests once. All 85 hosts are then ready after 11.0 s, where about 60 were after 20 s. `replies_repeat_no_summary_that_has_never_changed` is the test.

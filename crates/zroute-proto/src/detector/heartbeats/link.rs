@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::clock::{LinkClock, Millis, PacketClock, to_millis};
 use super::delay::LinkDelay;
 use super::packer::Packer;
+use super::summaries::Selection;
 use super::table::{HeartbeatTable, NO_AGE};
 use crate::durations::PROBE_TIMEOUT;
 use crate::wire::{DelayReport, HeartbeatPacket, HeartbeatSection, RosterId};
@@ -21,7 +22,7 @@ pub(super) const MIN_REPAIR_INTERVAL: Millis = 100;
 const REPLY_BYTES_PER_MILLISECOND: usize = 8;
 /// The same for requested summaries, of which a start needs all.
 const SUMMARY_BYTES_PER_MILLISECOND: usize = 96;
-/// A reply with up to this many heartbeats has their recent summaries, which would delay a larger one.
+/// A reply with up to this many heartbeats has their recently changed summaries, which would delay a larger one.
 const MAX_SUMMARIZED_REPLIES: usize = 32;
 /// A request is repeated in each round, and holds for a little longer than one.
 const REQUEST_LIFETIME: Millis = 700;
@@ -235,7 +236,9 @@ impl HeartbeatLink {
             (roster.id, roster.select_positions(|index| table.summaries.lacks_summary(index)))
         }));
         let mut packer = Packer::new(self.clock.create_packet(now, poll.delay), send);
-        replies.iter().for_each(|(region, ages, is_shared)| packer.push_ages(table, *region, ages, *is_shared, 0));
+        replies.iter().for_each(|(region, ages, is_shared)| {
+            packer.push_ages(table, *region, ages, *is_shared, Selection::ArrivedAfter(0))
+        });
         if packer.get_total_length() > 0 {
             let interval = (packer.get_total_length() / SUMMARY_BYTES_PER_MILLISECOND) as Millis;
             self.next_summaries_at = now + interval.max(MIN_REPAIR_INTERVAL);
@@ -291,14 +294,14 @@ impl HeartbeatLink {
         let replied_revision =
             if replied_count <= MAX_SUMMARIZED_REPLIES { poll.settled_revision } else { table.revision };
         for (region, ages) in replies.iter().filter(|(region, _)| regular.iter().all(|(other, _)| other != region)) {
-            packer.push_ages(table, *region, ages, is_shared(*region), replied_revision);
+            packer.push_ages(table, *region, ages, is_shared(*region), Selection::ChangedAfter(replied_revision));
         }
         if packer.get_total_length() > 0 {
             let interval = (packer.get_total_length() / REPLY_BYTES_PER_MILLISECOND) as Millis;
             self.next_reply_at = now + interval.max(MIN_REPAIR_INTERVAL);
         }
         for (region, ages) in &regular {
-            packer.push_ages(table, *region, ages, is_shared(*region), supplied_revision);
+            packer.push_ages(table, *region, ages, is_shared(*region), Selection::ArrivedAfter(supplied_revision));
         }
         if self.clock.has_echo() && (poll.is_round || poll.has_overdue_grown || self.needs_request) {
             for (region, (roster, positions)) in table.rosters.iter().zip(poll.overdue).enumerate() {

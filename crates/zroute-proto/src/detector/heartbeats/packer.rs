@@ -1,5 +1,6 @@
 //! The division of heartbeats into sections and datagrams.
 
+use super::summaries::Selection;
 use super::table::{HeartbeatTable, NO_AGE};
 use crate::encoding::count_encoded_bytes;
 use crate::network::MAX_DATAGRAM_BYTES;
@@ -52,19 +53,19 @@ impl<'a, F: FnMut(&[u8])> Packer<'a, F> {
     }
 
     /// Adds the result of [`HeartbeatTable::encode_ages`], by position if that is possible and shorter, and the
-    /// summaries that have arrived after the table's `revision`.
+    /// summaries in `selection`.
     pub(super) fn push_ages(
         &mut self,
         table: &HeartbeatTable,
         region: usize,
         ages: &'a [[u8; 2]],
         is_roster_shared: bool,
-        revision: u64,
+        selection: Selection,
     ) {
         let roster = &table.rosters[region];
         let get_summary = |position: usize| {
-            let is_possible = roster.summary_revision > revision && ages[position][0] != NO_AGE;
-            is_possible.then(|| table.summaries.get_new_summary(roster.get_index(position), revision))?
+            let is_possible = roster.summary_revision > selection.get_revision() && ages[position][0] != NO_AGE;
+            is_possible.then(|| table.summaries.select_summary(roster.get_index(position), selection))?
         };
         let positions = (0..ages.len()).filter(|position| ages[*position][0] != NO_AGE);
         if is_roster_shared && positions.clone().count() * NAMED_AGE_BYTES > ages.len() * AGE_BYTES {

@@ -34,6 +34,23 @@ struct Entry {
     revision: u64,
     /// Of the last summary that has arrived, or before the first, of the link record.
     incarnation: Option<u32>,
+    /// The number of summaries that have arrived, up to its maximum.
+    arrival_count: u8,
+}
+
+/// The summaries that accompany ages, by a revision of the table.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Selection {
+    ArrivedAfter(u64),
+    /// Without a member's first. After a start all summaries are recent, and repeating them would fill a slow link.
+    ChangedAfter(u64),
+}
+
+impl Selection {
+    pub(super) fn get_revision(self) -> u64 {
+        let (Self::ArrivedAfter(revision) | Self::ChangedAfter(revision)) = self;
+        revision
+    }
 }
 
 /// A member whose tag or summary has changed, and the time of its previous heartbeat.
@@ -81,9 +98,13 @@ impl SummaryTable {
         self.entries[index].summary
     }
 
-    /// Returns a member's summary if it has arrived after the table's `revision`.
-    pub(super) fn get_new_summary(&self, index: usize, revision: u64) -> Option<Summary> {
-        self.entries[index].summary.filter(|_| self.entries[index].revision > revision)
+    /// Returns a member's summary if it is in `selection`. This node's own and the repeated ones are in each.
+    pub(super) fn select_summary(&self, index: usize, selection: Selection) -> Option<Summary> {
+        let entry = &self.entries[index];
+        let is_first = || entry.arrival_count == 1 && entry.revision != u64::MAX && !self.repeated.contains_key(&index);
+        let is_selected = entry.revision > selection.get_revision()
+            && !(matches!(selection, Selection::ChangedAfter(_)) && is_first());
+        entry.summary.filter(|_| is_selected)
     }
 
     /// Returns whether a member has a heartbeat whose summary has not arrived.
@@ -94,7 +115,8 @@ impl SummaryTable {
     pub(super) fn set_summary(&mut self, index: usize, tag: u8, summary: Option<Summary>, revision: u64) {
         self.tags[index] = Some(Tag { value: tag, is_outdated: false });
         let incarnation = summary.map(|summary| summary.process.incarnation).or(self.entries[index].incarnation);
-        self.entries[index] = Entry { summary, revision, incarnation };
+        let arrival_count = self.entries[index].arrival_count.saturating_add(summary.is_some().into());
+        self.entries[index] = Entry { summary, revision, incarnation, arrival_count };
     }
 
     /// Returns the time of a member's last heartbeat that named `boot`. The latest one has the time `alive_at`.

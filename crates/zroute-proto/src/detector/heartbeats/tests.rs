@@ -371,3 +371,22 @@ fn stop_of_a_second_process_is_noticed_although_its_heartbeat_is_no_newer() {
     line.add_remote_heartbeats(1, 2);
     assert_eq!(line.nodes[0].take_summary_changes().count(), 1, "the second process is overlooked");
 }
+
+#[test]
+fn replies_repeat_no_summary_that_has_never_changed() {
+    let mut line = Line::new(2, 26, ON_REQUEST);
+    line.delay = millis(2500);
+    let mut count_bytes = |step_count| {
+        line.sent_bytes = 0;
+        for _ in 0..step_count {
+            line.add_remote_heartbeats(2, 26);
+            line.run_for(millis(100));
+        }
+        line.sent_bytes
+    };
+    count_bytes(60);
+    let early_bytes = count_bytes(10);
+    count_bytes(200);
+    let late_bytes = count_bytes(10);
+    assert!(2 * early_bytes < 3 * late_bytes, "replies take {early_bytes} B/s at first, and {late_bytes} B/s later");
+}
