@@ -348,8 +348,8 @@ fn heartbeats_in_flight_count_whichever_end_has_purged_a_member() {
 fn new_process_with_the_tag_of_its_predecessor_is_noticed_although_its_first_summary_is_lost() {
     let mut line = Line::new(2, 3, REGULAR);
     line.run_for(millis(1100));
-    let first_incarnation = line.summary.process.incarnation;
-    for (incarnation, is_lost) in [(first_incarnation, false), (7, true), (7, false)] {
+    // A reply would have the summary too, so the first rounds let the request for the overdue member expire.
+    for (incarnation, is_lost) in [(0, false); 4].into_iter().chain([(7, true), (7, false)]) {
         let process = ProcessId { incarnation, ..line.summary.process };
         line.add_remote_tags(2, 3, Some(Summary { process, ..line.summary }));
         line.run_for(millis(400));
