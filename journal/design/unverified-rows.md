@@ -59,4 +59,4 @@ The mount's id also changes with each new container, and not with a rollback in 
 K291 and K14 still show: `owner_recovers_a_write_that_only_one_of_two_namesakes_holds` and `disk_snapshot_from_before_the_other_members_founds_no_cluster_with_bootstrap`
 are expected to fail, as is `disk_snapshot_that_starts_at_a_heal_waits_for_holders_that_still_count_as_dead` for K13.
 
-One gap is open as [K800](../bugs/recovery/k800-threshold-below-lost-versions.md): the threshold is a version. If the clock is behind and a late holder brings rows above it, those are routed although another member is still silent.
+The threshold first applied to the versions of writes, so a clock that was behind defeated it: see [K800](../bugs/recovery/k800-threshold-below-lost-versions.md).

@@ -32,3 +32,10 @@
 | The simulator's checker of durability | An owner keeps each revision that it has shown | Except one that a removal may hide, as at its first table. A replacement beside a lagging peer is now fresh before the removal arrives |
 | `writer_of_a_later_boot_hides_a_confirmed_owner_before_its_link_record_arrives`, now `change_of_...` | A writer's record hides the owner | The record alone does not, and its first change does. A copy of a live server announces a record too (K11) |
 | `restart_with_saved_death_gives_fresh_empty_answer.py`, both `outdated_record_gives_*.py` | Their setups interrupt a start after 10 s, when it can now be ready | They interrupt it 1 s after its name check. Same assertions |
+
+## Two tests on real agents
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `verdicts_after_an_old_disk_undo_no_lost_write` | The owner starts from a snapshot instead of a backup. The assertions are the same | A backup's rows are not routed while the holder is cut off |
+| `owner_serves_no_part_of_a_recovery_whose_holder_dies` | It expects a conflict after the rollback, writes the row again, and then makes the earlier checks | The dead holder may have the row's stop |

@@ -25,6 +25,8 @@ pub enum Disk {
     Current,
     /// The copy made by [`Agent::save_disk`].
     Old,
+    /// That copy with the original `members.json`, so that it is not recognized, like a snapshot of a whole disk.
+    Snapshot,
     /// No directory.
     Empty,
 }
@@ -199,6 +201,13 @@ impl Agent {
         match disk {
             Disk::Current => {}
             Disk::Old => replace_directory(&self.data_directory, Some(&self.get_saved_directory()))?,
+            Disk::Snapshot => {
+                let members_path = self.data_directory.join("members.json");
+                let moved_path = self.data_directory.with_extension("members");
+                fs::rename(&members_path, &moved_path)?;
+                replace_directory(&self.data_directory, Some(&self.get_saved_directory()))?;
+                fs::rename(moved_path, members_path)?;
+            }
             Disk::Empty => replace_directory(&self.data_directory, None)?,
         }
         self.start()

@@ -6,10 +6,13 @@ Trigger: one peer has missed the start of web-2, a second has only that start, a
 starts with an empty disk and a clock that is a day behind, beside the first peer. Then the second returns.
 Expected: web-2 is no route.
 Got: it is a fresh route until the third peer returns.
---control leaves the clock unchanged.
+--unknown-writer lets the first peer miss all of the owner's writes. --control leaves the clock unchanged.
 """
 
-# case: open-strict K800
+# case: fixed K800
+# case: fixed K800 -- --unknown-writer
+
+import sys
 
 from disks import lose_disk_and_table
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
@@ -20,7 +23,8 @@ from polling import is_true_within
 
 with Fleet(4, ["nrt"]) as fleet:
     owner, start_holder, stop_holder, lagging_peer = fleet.nodes
-    owner.commit_changes([make_upsert("web-1", "web")])
+    if "--unknown-writer" not in sys.argv:
+        owner.commit_changes([make_upsert("web-1", "web")])
     isolate_lagging_peer(fleet, lagging_peer)
     for state, holder in (("running", start_holder), ("stopped", stop_holder)):
         owner.commit_changes([make_upsert("web-2", "web", state)])

@@ -99,6 +99,8 @@ pub(crate) struct History {
     is_unlisted: bool,
     /// See [`Lineage::find_min_verified_version`]. It is that of the live boot.
     min_verified_version: u64,
+    /// The table whose writer has set `min_verified_version`.
+    verified_table_id: u64,
     /// A leaf lacks a part of its base, or a leaf other than the last writer has a gap.
     has_earlier_gap: bool,
     exceptions: Option<Box<Exceptions>>,
@@ -329,15 +331,19 @@ impl History {
     }
 
     fn update_min_verified_version(&mut self) {
-        let version = self.lineage.find_min_verified_version(self.live_boot_id);
-        self.changes.has_new_standings |= self.would_change_standings(version);
-        self.min_verified_version = version;
+        let (version, table_id) = self.lineage.find_min_verified_version(self.live_boot_id);
+        self.changes.has_new_standings |=
+            self.would_change_standings(version) || (version > 0 && table_id != self.verified_table_id);
+        (self.min_verified_version, self.verified_table_id) = (version, table_id);
     }
 
     /// Returns whether a member that has not answered the owner may hold a change after the client's write `write_dot`.
     #[inline]
     pub(crate) fn is_unverified(&self, write_dot: Dot) -> bool {
-        write_dot.version < self.min_verified_version
+        let is_inherited = |record: &WriterRecord| {
+            record.start < self.min_verified_version && record.table_id != self.verified_table_id
+        };
+        self.min_verified_version > 0 && self.lineage.find_record(write_dot.writer).is_none_or(is_inherited)
     }
 
     pub(crate) fn get_min_verified_version(&self) -> u64 {

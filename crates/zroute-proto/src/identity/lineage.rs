@@ -26,7 +26,8 @@ pub struct WriterRecord {
     /// Identifies the table in which the writer was created.
     #[serde(with = "postcard::fixint::le")]
     pub table_id: u64,
-    /// Writes of this boot below this version are **unverified**: a member that has not answered may hold their stops.
+    /// The writers of this boot that start below this version, in another table, are **unverified**: a member that has
+    /// not answered may hold the stops of their rows.
     pub min_verified_version: u64,
     /// A writer whose base is a part of this one's.
     pub parent: Option<WriterId>,
@@ -138,14 +139,14 @@ impl Lineage {
         self.find_writer(id).map_or(id == WriterId::LEGACY, |writer| writer.has_base)
     }
 
-    /// Returns the [`WriterRecord::min_verified_version`] of the last writer of `boot_id`. A lower value counts only with
-    /// that writer's base, which has the stops that the verification has found.
-    pub(crate) fn find_min_verified_version(&self, boot_id: u64) -> u64 {
+    /// Returns the [`WriterRecord::min_verified_version`] and the table id of the last writer of `boot_id`. A lower
+    /// version counts only with that writer's base, which has the stops that the verification has found.
+    pub(crate) fn find_min_verified_version(&self, boot_id: u64) -> (u64, u64) {
         let writers = self.writers.iter().filter(|writer| writer.record.boot_id == boot_id);
         let get_rank = |writer: &Writer| Some((writer.record.start, writer.record.id));
         let min_rank = writers.clone().filter(|writer| writer.has_base).filter_map(get_rank).max();
         let last_writers = writers.filter(|writer| get_rank(writer) >= min_rank);
-        last_writers.map(|writer| writer.record.min_verified_version).max().unwrap_or(0)
+        last_writers.map(|writer| (writer.record.min_verified_version, writer.record.table_id)).max().unwrap_or((0, 0))
     }
 
     fn get_rank(&self, id: WriterId) -> Option<(u64, WriterId)> {

@@ -1,7 +1,7 @@
 //! The rows that a start without a table inherits from an earlier process of the same boot.
 //!
 //! A member that has not answered may hold their stops. Until the disk is verified, each writer's record therefore has a
-//! `min_verified_version` above them, which makes them conflicts on every node. A client's write of a row is above it.
+//! `min_verified_version` above the starts of their writers, which makes them conflicts on every node.
 
 use super::{Context, LocalWriter};
 use crate::environment::Environment;
@@ -28,6 +28,18 @@ impl LocalWriter {
             self.inherited_min_verified_version = Some(std::mem::replace(&mut version, Self::get_min_writer_start(cx)));
         }
         cx.replicas.get_table_writers_mut().min_verified_version = version;
+    }
+
+    /// Extends a pending verification to the writers that a merge has brought, whose clocks may have been ahead.
+    pub(super) fn mark_merged_rows_unverified(cx: &mut Context<'_>) {
+        let (history, writers) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_table_writers());
+        let records = history.get_lineage().iter_records();
+        let inherited = records
+            .filter(|record| record.boot_id == history.get_live_boot_id() && record.table_id != writers.table_id);
+        if writers.min_verified_version > 0 {
+            let version = inherited.map(|record| record.start + 1).fold(writers.min_verified_version, u64::max);
+            cx.replicas.get_table_writers_mut().min_verified_version = version;
+        }
     }
 
     /// Returns the value for the next writer's record, which is 0 unless some writer is unverified.

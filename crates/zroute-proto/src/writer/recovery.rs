@@ -337,6 +337,7 @@ impl LocalWriter {
             );
             self.identity.repairs = repairs;
         }
+        Self::mark_merged_rows_unverified(cx);
         self.end_writer(cx, false);
         self.writer_events.push_back(WriterEvent::Merged);
         self.announce_dots(cx, new_dots);

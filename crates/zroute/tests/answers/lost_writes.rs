@@ -41,7 +41,8 @@ async fn verdicts_after_an_old_disk_undo_no_lost_write() -> Result<()> {
     .await?;
 
     let cut = fleet.cut_off_nodes(&[holder.index])?;
-    owner.restart(Disk::Old)?;
+    // The rows of a disk that is recognized as a copy would wait for the holder.
+    owner.restart(Disk::Snapshot)?;
     neighbor.start()?;
     fleet.wait_until_ready(STEP_TIMEOUT).await?;
     // The checks now pass, so each of the old rows gets a verdict.

@@ -65,8 +65,14 @@ async fn owner_serves_no_part_of_a_recovery_whose_holder_dies() -> Result<()> {
     owner.restart(Disk::Current)?;
     holder.resume()?;
     kill_during_load(&fleet, holder, owner).await?;
+    wait_until(CONVERGENCE_LIMIT, async || {
+        ensure!(get_counter(owner, "abandoned_loads").await? > 0.0, "the owner has rolled back no load");
+        // The dead holder may have a stop of the backup's row.
+        check_verdict(owner, "shown", |verdict| verdict == Verdict::Conflict).await
+    })
+    .await?;
+    owner.client.put_instance(&create_row("shown", State::Running)).await?;
     check_owner_rows(owner).await?;
-    ensure!(get_counter(owner, "abandoned_loads").await? > 0.0, "the owner has rolled back no load");
     holder.start()?;
     wait_for_equal_tables(&fleet, &[], 1 + ROW_COUNT).await
 }
