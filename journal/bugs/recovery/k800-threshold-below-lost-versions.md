@@ -11,3 +11,5 @@ The writers of the table that has set it are exempt, so a client's new writes st
 
 A writer that the owner has never seen counts as unverified only from the owner's merge on, whatever the clocks say. Covering it earlier needs a threshold in the record of every new server.
 That made conflicts of a successor's new rows, as [the design](../../design/unverified-rows.md#mistakes-on-the-way) records.
+
+The first version failed seed 20000719: a restored virtual machine takes a new table id, so a merge raised its unused threshold above its own earlier writers. A restore now drops such a threshold.

@@ -69,7 +69,10 @@ impl Continuity {
 impl LocalWriter {
     /// Makes the restored table another one than that of the abandoned run, which has its assigned dots too.
     pub(crate) fn handle_restore(&mut self, cx: &mut Context<'_>) {
+        // A threshold that covers no writer would otherwise rise above this table's own at the next merge.
+        let min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
         let writers = cx.replicas.get_table_writers_mut();
+        writers.min_verified_version = min_verified_version;
         writers.table_id = cx.env.rng.random_range(1..=u64::MAX);
         writers.assigned.clear();
         self.continuity.has_reported_restore = true;
