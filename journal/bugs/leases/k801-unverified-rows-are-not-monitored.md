@@ -9,3 +9,5 @@ renewed for about 30 s was routed for another 20 s, and an instance that had end
 The monitor now also follows a conflict whose only cause is the missing verification. A verdict keeps the dot of the client's write, so the row stays unverified.
 
 Writing `expired` and a pending check at the verification was not built. It would unroute healthy rows after each short wait, and a peer could apply the verification first.
+
+The first fix excluded keys with siblings. Since K603 a verdict on an inherited row leaves one, so the monitor stopped after that verdict. Siblings of the same write now count as one row (`--late-start`).

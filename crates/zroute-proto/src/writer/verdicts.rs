@@ -19,6 +19,7 @@ use crate::data::change_set::ChangeSet;
 use crate::data::health::{CheckFailure, Health};
 use crate::data::planned_changes::MAX_COPIED_BYTES;
 use crate::data::rope::Rope;
+use crate::data::siblings::OwnedEntry;
 use crate::event::Write;
 use crate::identity::dots::{Dot, WriterId};
 use crate::limits::MAX_ATOMIC_CHANGES;
@@ -80,9 +81,12 @@ fn select_monitored_content<'a>(cx: &Context<'_>, entry: (Dot, Change<'a>, Stand
     let replica = &cx.replicas[cx.env.own_index].replica;
     let is_only_unverified = || {
         let write_dot = change.get_write_dot(dot);
+        // A verdict on such a row leaves the entry that it repeats as a sibling.
+        let siblings = || replica.siblings.get(change.id).unwrap_or_default().iter().map(OwnedEntry::to_entry);
+        let mut dots = siblings().map(|sibling| sibling.dot).chain([dot]);
         replica.history.is_unverified(write_dot)
-            && !replica.siblings.contains(change.id)
-            && !replica.history.may_be_deleted(change.id, dot, write_dot)
+            && siblings().all(|sibling| sibling.change.get_write_dot(sibling.dot) == write_dot)
+            && !dots.all(|dot| replica.history.may_be_deleted(change.id, dot, write_dot))
     };
     let needs_no_write = standing == Standing::Current || (standing == Standing::Conflict && is_only_unverified());
     change.content.filter(|content| needs_no_write && is_active(content))
