@@ -56,7 +56,7 @@ Wrong guesses:
 | --- | --- |
 | 7002991, 7048679, 7020270, 7023535 | [Errors of the checkers](../test-changes/reverts.md) |
 | 7026930, 5039097 | A merge brings the writer of a new boot before its link record. It needs no reused dot, and was fixed separately |
-| 7008658, 7016930, 7021638, 7053476 | A copy and its original take each other for themselves, and the only other server has moved. A reported copy now takes a new incarnation and transport id. **Open** without the device |
+| 7008658, 7016930, 7021638, 7053476 | A copy and its original take each other for themselves, and the only other server has moved. A reported copy now takes a new incarnation and transport id. Without the device, see K715 and [K707](../bugs/identity/k707-copy-without-a-link.md) |
 | 5001013 | An owner is reverted to an earlier boot. Until its link record arrives, a peer hides its rows in a complete table. [Unavoidable](#what-the-inputs-cannot-decide) |
 | 7000272, 7060375 | A write misses a node while two copies of it run. In 7060375 the copy's snapshot lacks the only peer's new address, and no link to it forms. **Open** |
 
@@ -96,7 +96,7 @@ The last three are the only failures of 7,587 new seeds of up to 7 hosts with bo
 
 An attempt for 9204579 and `copy_of_a_memory_that_nobody_dials_finds_a_moved_host`: a node that closes the second link to one incarnation names its nonce in the hellos of the first.
 A process that never had that link takes a new incarnation. The original did so within 0.1 s, but the test still failed: the copy's link was closed before it had the moved server's record,
-and neither side dialed the other again. The change was dropped. Next to try: keep the second link open until the first has answered.
+and neither side dialed the other again. The change was dropped. [K707](../bugs/identity/k707-copy-without-a-link.md) has a second attempt, and the fix of that test.
 
 ## What the inputs cannot decide
 

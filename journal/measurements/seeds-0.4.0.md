@@ -57,7 +57,7 @@ All with `--max-hosts 10`. They guided fixes, so their builds differ. [The chang
 | 10048437, 10055631 | Durability | The only peer in reach of an exiting process later lost its disk, which is K27 | Checker |
 | 7043341 | Availability | Reboots one after another during a start, by its schedule | K390 |
 | 10063053 | Durability | A copy of the only peer's memory holds the row, by its schedule | K291 |
-| 10037392, 10047655, 10088335 | Healthy routes | Two copies of a memory, neither of which dials the other. Only the first was traced to that | K604 |
+| 10037392, 10047655, 10088335 | Healthy routes | Two copies of a memory, neither of which dials the other. In the last, the original has stopped, and no running server has the other's address | [K707](../bugs/identity/k707-copy-without-a-link.md) fixes the first two |
 | 10040530 | Healthy routes | A drained host is routed after its revert. Not traced | K604 |
 | 10070252, 10070257 | Healthy routes, answers | A revert, probably to a time before the host's own reboot | K604 |
 | 10062315 | Healthy routes | A node masks all owners at once beside a reverted neighbor and its copy, probably since it infers a suspension from their clocks | K604 |
@@ -65,3 +65,10 @@ All with `--max-hosts 10`. They guided fixes, so their builds differ. [The chang
 
 CI's 4,800 seeds passed on 5e67a4cd and on 13794220.
 The target of 200,000 seeds without a lost write or a wrong answer is not met. Every seed above that still loses a write or gives a wrong answer reverts or copies a memory.
+
+With `--extra-faults revert,running-copy` and up to 7 hosts, 1,056 seeds from 9700000 ran after the fix of K706, and 1,079 from 9800000 after that of K707. Both failures are **open** and untraced, and occur without those fixes too.
+
+| Seed | Promise | Symptom |
+| --- | --- | --- |
+| 9701591 | Healthy routes | A node masks a healthy, connected owner |
+| 9801565 | Stops | 1.8 s after its own revert, a node routes a row of an owner's ended boot |

@@ -31,3 +31,4 @@ Each was needed, and each exempted more than its reason covers.
 | `delete_after_a_revert_unroutes_*` | It has two distant hosts, and asserts that the peer lacks the reused version | It never checked that state. It still passes without the rule, which the unit test `delete_after_a_revert_makes_a_conflict_*` guards |
 | `delete_after_a_revert_unroutes_*` | Deleted | It could not fail for its cause: the peer fetches the delete before the owner merges. The unit test above guards the rule |
 | `delete_after_two_reverts_unroutes_*` | No longer an expected failure. It shares its scenario with a new test | K706 is fixed. The assertions are unchanged |
+| `copy_of_a_memory_that_nobody_dials_*` | No longer an expected failure | K707 is fixed. The scenario is unchanged |

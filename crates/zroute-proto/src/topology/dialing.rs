@@ -65,6 +65,8 @@ pub(super) enum DialPurpose {
     Bypass,
     /// A live member to which the link map has no working path.
     Search,
+    /// This node's advertised address, at which a copy of a virtual machine's memory finds its original.
+    OwnAddress,
 }
 
 impl DialPurpose {
@@ -137,7 +139,9 @@ impl Topology {
         purpose: DialPurpose,
     ) -> Option<Duration> {
         // A second connection would replace the first, and lose the replies in flight on it.
-        if address == cx.env.config.advertise_address || (purpose.is_speculative() && self.hears_address(cx, address)) {
+        if (address == cx.env.config.advertise_address && purpose != DialPurpose::OwnAddress)
+            || (purpose.is_speculative() && self.hears_address(cx, address))
+        {
             return None;
         }
         let pending_count = self.peering.dials.values().filter(|dial| dial.connection.is_some()).count();
@@ -258,6 +262,20 @@ impl Topology {
         }
     }
 
+    /// Dials the advertised address once in each [`FALLBACK_INTERVAL`] for which a member of a fleet has had no link.
+    ///
+    /// No node has the address of a copy of a memory, and the copy's own stored addresses may all be outdated.
+    fn dial_own_address(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
+        let Some(unlinked_since) = self.peering.unlinked_since else { return };
+        if cx.state.get_phase() != Phase::Joining
+            && self.has_stored_neighbors()
+            && cx.env.now >= unlinked_since.max(self.peering.own_address_dialed_at) + FALLBACK_INTERVAL
+        {
+            self.peering.own_address_dialed_at = cx.env.now;
+            self.dial(cx, network, cx.env.config.advertise_address, DialPurpose::OwnAddress);
+        }
+    }
+
     /// Dials seeds and stored addresses: often while the node has no fleet, and rarely afterwards.
     pub(super) fn dial_contacts(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
         let is_first_search = self.peering.searched_at.is_none();
@@ -267,6 +285,7 @@ impl Topology {
         }
         let has_link = cx.links.has_working_link();
         self.peering.unlinked_since = (!has_link).then(|| self.peering.unlinked_since.unwrap_or(cx.env.now));
+        self.dial_own_address(cx, network);
         // A node that has lost all its links tries its previous neighbors first.
         let is_searching = cx.state.get_map_phase() == Phase::Joining
             || self.peering.unlinked_since.is_some_and(|since| cx.env.now >= since + SEARCH_INTERVAL);

@@ -82,6 +82,8 @@ pub(crate) struct Peering {
     pub(super) searched_at: Option<Time>,
     /// Since when no link has worked.
     pub(super) unlinked_since: Option<Time>,
+    /// When the node last dialed its advertised address.
+    pub(super) own_address_dialed_at: Time,
     probed_at: Time,
     /// The end of the time slot of that probe.
     probe_slot_end: Time,
@@ -112,6 +114,7 @@ impl Peering {
             contacts,
             searched_at: None,
             unlinked_since: None,
+            own_address_dialed_at: Time::ZERO,
             probed_at: Time::ZERO,
             probe_slot_end: Time::ZERO,
             short_since: None,

@@ -236,9 +236,8 @@ fn two_copies_of_one_memory_do_not_take_each_other_for_themselves() -> TestResul
     run_copy_beside_moved_host(true)
 }
 
-/// K604.
+/// K707.
 #[test]
-#[should_panic(expected = "HealthyRoutes")]
-fn copy_of_a_memory_that_nobody_dials_finds_a_moved_host() {
-    run_copy_beside_moved_host(false).unwrap_or_else(|violation| panic!("{violation}"));
+fn copy_of_a_memory_that_nobody_dials_finds_a_moved_host() -> TestResult {
+    run_copy_beside_moved_host(false)
 }
