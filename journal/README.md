@@ -65,6 +65,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [checkpoint](design/checkpoint.md) | Other owners' rows on disk |
 | [log-streaming](design/log-streaming.md) | Reading and writing the log in pages |
 | [health](design/health.md) | Leases and health checks |
+| [change-history](design/change-history.md) | The history, reverts, the removal limit and cursors |
 | [route-table](design/route-table.md) | The table in shared memory |
 | [selection](design/selection.md) | Filters, and the order by key |
 | [hosts-and-policies](design/hosts-and-policies.md) | Hosts, named ports, sleeping apps and policies |

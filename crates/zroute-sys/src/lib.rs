@@ -63,6 +63,17 @@ pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
     if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
 }
 
+/// Starts loading the cache line at `address`, without waiting for it. Any address is allowed.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "stable Rust has no other prefetch"))]
+pub fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is a hint that never faults, and every x86-64 processor has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+}
+
 /// Fixes the sizes from which glibc maps a block separately and trims a heap. Call it before any thread is spawned.
 #[cfg_attr(not(target_env = "gnu"), expect(unused_variables, reason = "other allocators have no such thresholds"))]
 pub fn set_malloc_thresholds(mmap_threshold_bytes: i32, trim_threshold_bytes: i32) {

@@ -1,8 +1,8 @@
 //! Measures the CPU time of a receiver for each row, from the flooded bytes to the table's commit.
 //!
 //! Several receivers take turns on one thread, so each turn starts with cold caches, as on a host with many agents.
-//! The first argument is their number, 8 by default. The second is the history's size in MiB, 2 by default as in the
-//! agent, or 0 for no history. `journal/measurements/roofline.md` has the results.
+//! The first argument is their number, 8 by default. If the second is `compare-history`, only half of them keep a history,
+//! and its cost is printed. `journal/measurements/roofline.md` has the results.
 //!
 //! With the arguments `checkpoint DIRECTORY OWNERS ROWS CHANGES_PER_SECOND`, it measures the checkpoint instead.
 
@@ -34,6 +34,9 @@ const STEADY_TURN_TRANSACTIONS: usize = 36;
 
 /// The turns of the steady load in the second for which the history has its budget.
 const STEADY_TURNS_PER_SECOND: usize = 55;
+
+/// The agent's default.
+const HISTORY_BYTES: usize = 2 << 20;
 
 struct DiscardingNetwork;
 
@@ -148,22 +151,30 @@ fn run_turn(node: &mut Node, input: Option<&Input>) -> anyhow::Result<bool> {
 }
 
 /// Runs all receivers in turns until they are idle, and returns the time for each.
-fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<Duration> {
-    let start = Instant::now();
+///
+/// Also returns the sums of each turn's shortest time without and with a history, which exclude most preemptions.
+fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<(Duration, [Duration; 2])> {
+    let (start, mut sums) = (Instant::now(), [Duration::ZERO; 2]);
     for turn in 0.. {
+        let mut shortest_times = [None::<Duration>; 2];
         let mut is_busy = turn < inputs.len();
         for node in nodes.iter_mut() {
             let is_steady = matches!(inputs.get(turn), Some(Input::Datagrams(_)));
             if turn == 0 || (is_steady && turn % STEADY_TURNS_PER_SECOND == 0) {
                 node.get_recorder_mut().into_iter().for_each(ChangeRecorder::renew_budget);
             }
+            let turn_start = Instant::now();
             is_busy |= run_turn(node, inputs.get(turn))?;
+            let (time, shortest) =
+                (turn_start.elapsed(), &mut shortest_times[usize::from(node.get_recorder_mut().is_some())]);
+            *shortest = Some(shortest.map_or(time, |shortest| shortest.min(time)));
         }
+        sums.iter_mut().zip(shortest_times).for_each(|(sum, time)| *sum += time.unwrap_or_default());
         if !is_busy {
             break;
         }
     }
-    Ok(start.elapsed() / nodes.len() as u32)
+    Ok((start.elapsed() / nodes.len() as u32, sums))
 }
 
 fn main() -> anyhow::Result<()> {
@@ -178,8 +189,11 @@ fn main() -> anyhow::Result<()> {
     let mut nodes = tables.map(|table| create_node(table?)).collect::<anyhow::Result<Vec<_>>>()?;
     run_turns(&mut nodes, &split_into_turns(&(0..OWNER_COUNT).flat_map(announce_owner).collect::<Vec<_>>()))?;
 
-    let history_mib: usize = std::env::args().nth(2).map_or(Ok(2), |text| text.parse())?;
-    nodes.iter_mut().filter(|_| history_mib > 0).for_each(|node| node.enable_history(0, history_mib << 20));
+    let mode = std::env::args().nth(2);
+    ensure!(matches!(mode.as_deref(), None | Some("compare-history")), "the second argument {mode:?} is unknown");
+    // Both halves have the same mean position in a turn.
+    let with_history = nodes.iter_mut().enumerate().filter(|(index, _)| mode.is_none() || matches!(index % 4, 1 | 2));
+    with_history.for_each(|(_, node)| node.enable_history(0, HISTORY_BYTES));
 
     let (mut workload, mut next_sequence) = (Workload::new(OWNER_COUNT, ROW_COUNT), 0);
     for case in ["load", "warm-up", "steady", "bulk-owner", "bulk-spread", "bulk-spread-again"] {
@@ -193,13 +207,17 @@ fn main() -> anyhow::Result<()> {
             }
             _ => (split_into_turns(&workload.change_rows(0..BULK_ROW_COUNT)), BULK_ROW_COUNT),
         };
-        let row_time = run_turns(&mut nodes, &inputs)? / change_count as u32;
+        let (time, [time_without, time_with]) = run_turns(&mut nodes, &inputs)?;
+        let row_time = time / change_count as u32;
         for node in &nodes {
             let (row_count, expected) = (node.table().get_total_row_count(), workload.expected_row_count);
             ensure!(row_count == expected, "after {case}, a receiver has {row_count} rows; expected {expected}");
         }
         let (digest, used_mib) = (nodes[0].get_status().digest, nodes[0].table().get_used_bytes() as f64 / 1048576.0);
         println!("{case:17} {:5} ns per row; table {used_mib:.1} MiB, digest {digest:016x}", row_time.as_nanos());
+        if mode.is_some() {
+            println!("{case:17} {:+.1}% for the history", 100.0 * (time_with.div_duration_f64(time_without) - 1.0));
+        }
     }
     Ok(())
 }

@@ -248,12 +248,7 @@ impl<'a> Words<'a> {
     /// Starts loading the cache line of a word, without waiting for it. `index` may be out of bounds.
     #[inline]
     pub(crate) fn prefetch(self, index: usize) {
-        let _address = self.0.as_ptr().wrapping_add(index);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch is a hint that never faults, and every x86-64 processor has SSE.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0);
-        }
+        zroute_sys::prefetch_address(self.0.as_ptr().wrapping_add(index));
     }
 }
 

@@ -8,6 +8,8 @@ use crate::data::actor::Actor;
 use crate::data::label::NodeId;
 
 pub(super) const BLOCK_BYTES: usize = 32 << 10;
+/// The lines of the next change, and of the one after it.
+const PREFETCH_OFFSETS: [usize; 4] = [64, 128, 192, 256];
 
 const _: () = assert!(BLOCK_BYTES > MAX_SOURCE_BYTES + 2 * crate::data::change::MAX_CHANGE_BYTES + 100);
 
@@ -53,6 +55,9 @@ impl Ring {
         if self.open_block.len() + byte_count > BLOCK_BYTES {
             self.open_next_block(time_ms);
         }
+        // A record has many small stores, which would fill the store buffer while their line is loaded.
+        let end = self.open_block.as_ptr_range().end;
+        PREFETCH_OFFSETS.iter().for_each(|&offset| zroute_sys::prefetch_address(end.wrapping_add(offset)));
         &mut self.open_block
     }
 
