@@ -94,7 +94,7 @@ impl Config {
             max_changes_per_second: 10_000,
             max_burst_changes: 500_000,
             max_route_removal: None,
-            max_table_rows: 8_000_000,
+            max_table_rows: 10_000_000,
             max_table_bytes: 3 << 30,
             page_limits: PageLimits::default(),
             trace_transactions: false,

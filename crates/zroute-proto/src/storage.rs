@@ -207,6 +207,17 @@ mod tests {
     }
 
     #[test]
+    fn default_limits_admit_ten_million_rows_of_any_owner() {
+        let config = crate::Config::new("local", "home", crate::fixture::create_address(1));
+        let (max_table_rows, max_table_bytes) = (config.max_table_rows, config.max_table_bytes);
+        let budget = StorageBudget { max_table_rows, max_table_bytes, member_count: 65_535, ..EMPTY };
+        let budget = budget.with_table_growth(create_rows(9_900_000, 100));
+        assert_eq!(find_budget(budget, Role::Owner, create_rows(100_000, 100)), None);
+        assert_eq!(find_budget(budget, Role::Owner, create_rows(100_001, 100)), Some("table rows"));
+        assert_eq!(find_budget(budget, Role::Receiver, create_rows(100_001, 100)), None);
+    }
+
+    #[test]
     fn full_table_admits_an_owner_up_to_its_share() {
         let full = EMPTY.with_table_growth(create_rows(20_000, 200_000));
         assert_eq!(find_budget(full, Role::Owner, create_rows(1000, 10)), None);
