@@ -106,3 +106,12 @@ All seven kinds are a default from seed 10,000. They are drawn from a second ran
 | A route to a deleted row after a kill | An anonymous table moves when it grows, and the kill came before its readers had followed. A file does not move |
 | Starts that took over 20 s | The page size ignored large replacements, so 200 rows took 100 round trips |
 | Fleets that never merged | All hosts had changed their addresses, or the bootstrap host had moved with an empty disk and no running seed |
+
+## Two findings of the audit on e89cbb2e
+
+Both were traced in the recordings, and are documented behavior.
+
+| Finding | Trace | Change |
+| --- | --- | --- |
+| Seed 1, a flap of under 0.3 s | The observer was paused for 3.98 s under 20% loss, and missed a bulk write with new addresses at the start of that. It masked the owner 4.95 s after the write, as the bound of 5 s for stops requires | Such a mask is explained for 2 s after the pause, only under loss and only for an owner with a missed write of over 4 s ago |
+| Seed 3, P2 | A write in flight at a kill was repeated after the restart, and took a second version. A cold start with an old disk then lost every copy of that version | The repeat counts as a newer write, under the same conditions for a lost one |

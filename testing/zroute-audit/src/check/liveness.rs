@@ -137,7 +137,15 @@ fn is_mask_explained(run: &Run, node: u16, owner: u16, previous_poll: Time, time
             && (run.timeline.get_node(owner).impaired.overlaps(until, time)
                 || run.writes.all.iter().filter(is_missed).any(|write| write.indexes.len() >= LARGE_WRITE_ROWS))
     };
+    // A stop may stay a fresh route for only 5 s, so a pause can leave less than a second to fetch it over a lossy path.
+    let delays_stop = |(since, until): (Time, Time)| {
+        let is_overdue = |write: &Write| {
+            write.owner == owner && write.finished >= since - SECOND && write.sent <= time - TOLERATED_SILENCE
+        };
+        observer.lossy.overlaps(until, time) && run.writes.all.iter().any(is_overdue)
+    };
     observer.full_tables.overlaps(start, time)
+        || observer.dead.list_overlapping(previous_poll - 2 * SECOND, time).any(delays_stop)
         || run.timeline.slow_links.overlaps(start, time)
         || observer.dead.list_overlapping(previous_poll, time).any(delays_confirmation)
 }

@@ -93,7 +93,11 @@ fn is_documented(run: &Run, node: u16, earlier: &Observation, later: &Observatio
     let is_cold_start = run.timeline.are_all_tables_lost(restart_time - RECOVERY_TIME, later.end + RECOVERY_TIME);
     let is_cut = run.timeline.list_cuts(earlier.end, later.end).next().is_some();
     let is_down_with_owner = down.overlaps(earlier.end, earlier.end + REPLICATION_TIME);
-    let newer = run.writes.list_row_writes(later.key, later.stamp + 1);
+    // A write without a reply is repeated after its owner's restart, and may take a second version.
+    let owner_down = &run.timeline.get_node(later.key.owner).down;
+    let newer = run.writes.list_row_writes(later.key, later.stamp).filter(|write| {
+        write.stamp > later.stamp || (write.stamp == earlier.stamp && owner_down.overlaps(write.sent, write.finished))
+    });
     // The node's clock can put its answer before the write that it shows. No other write gets that allowance.
     let shown_stamp = find_shown_stamp(run, earlier);
     let get_allowance = |stamp| if Some(stamp) <= shown_stamp { super::CLOCK_ERROR } else { 0 };
