@@ -58,6 +58,9 @@ a second process of that name, and two records must name each other before one e
 | The record has its process's uptime | Chosen. The last heartbeat of the live boot then proves that both have run at once, which no reboot does |
 | With that, a list of the copies' boots | Failed with five copies. A copy's record can lose to another's before it is flooded, while its change still arrives. Now any copy suspends the rule for changes, as does a record of the live boot that has superseded one |
 
-**What remains.** With five copies that have written, simulated sweeps first failed at seeds 24 and 51, about 5 s after the heal, and never with one copy before that. Those runs were not traced.
+**A wrong route.** The uptime first also suspended the rule for changes. But the proof assumes that the observer's clock has run. In seed 31100238, with `--extra-faults suspension` on the tree of
+`experiments/heads-in-heartbeats`, an observer resumed after 10 s, took a reboot for a copy, and routed the earlier boot's rows beside the new one's write. Only the live boot's own record suspends that rule now. The runs above precede this.
+
+**What remains.** A change that arrives before that record hides the original. With five copies that have written, simulated sweeps first failed at seeds 24 and 51, about 5 s after the heal, and never with one copy before that. Those runs were not traced.
 The time suggests a copy that outlasts the 5 s for which the live boot stays, or the 4.5 s of its summary, while its heartbeats hide the original's. The next thing to try is to count the
 original's link records as evidence that it runs. `several_copies_that_have_written_across_a_cut_change_no_route_at_the_heal` is expected to fail.

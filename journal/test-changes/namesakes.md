@@ -6,3 +6,4 @@
 | The simulator's checker of conflicts | A start on its own disk in a minority may have unverified rows, unless it has regional witnesses | Also with them | The same. The other checkers still exempt no such start |
 | `several_namesakes_keep_original_unrouted.py` | `open` | `fixed` | K11 |
 | `snapshot_in_minority_routes_stopped_instance.py` | `open` | `fixed` | K13 |
+| `copy_that_has_written_across_a_cut_changes_no_route_at_the_heal` | The copy writes at the heal | 5 s before it. The expected failure with several copies still writes at the heal | The rule that made it pass kept a rebooted server's routes on a suspended observer (K11) |

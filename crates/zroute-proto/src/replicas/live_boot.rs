@@ -4,7 +4,8 @@
 //! one's until the owner supersedes it. A record also names the last writer that its process knew, which dates it.
 //!
 //! A process that has run while heartbeats still named the live boot follows no reboot. It is a **copy** if it has also started
-//! later, and then exits once the two meet, so for a while no record or change of another boot ends the live boot's routes.
+//! later, and then exits once the two meet, so its record does not end the live boot's routes. Once the live boot's
+//! record names it, neither do its changes.
 
 use std::time::Duration;
 
@@ -108,8 +109,8 @@ impl ReplicaStore {
         if let Some(time) = live_boot_time.filter(|time| *time + uptime > env.now)
             && incarnation > member.live_incarnation
         {
-            member.contested_until = time + COPY_TIMEOUT;
-            due_at = due_at.max(member.contested_until);
+            // If this node's clock has stopped, the heartbeat is older than it seems. So a change still shows a reboot.
+            due_at = due_at.max(time + COPY_TIMEOUT);
         }
         member.pending_boot = Some(Box::new(PendingBoot { boot_id, incarnation, due_at, is_reported_dead }));
         let due_at = self.follow_pending_boot(env, index);

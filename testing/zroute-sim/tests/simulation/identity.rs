@@ -194,8 +194,8 @@ fn clone_that_has_joined_across_a_cut_changes_no_route_at_the_heal() {
     (0..4).try_for_each(scenario).unwrap();
 }
 
-/// Heals the cuts of `copies` of [`ORIGINAL`] just after each has written a row, which gives its boot the last writer.
-fn assert_copies_change_no_route(copies: &[HostIndex], seed_count: u64) -> TestResult {
+/// Heals the cuts of `copies` of [`ORIGINAL`] `delay_seconds` after each has written a row, which gives its boot the last writer.
+fn assert_copies_change_no_route(copies: &[HostIndex], delay_seconds: f64, seed_count: u64) -> TestResult {
     for seed in 0..seed_count {
         let mut simulation = Simulation::new(&FleetOptions::new(seed, Topology::new(THREE_REGIONS)));
         let members = simulation.get_topology().get_other_hosts(copies);
@@ -208,6 +208,7 @@ fn assert_copies_change_no_route(copies: &[HostIndex], seed_count: u64) -> TestR
         }
         simulation.run_for(seconds(15.0))?;
         copies.iter().try_for_each(|&copy| simulation.start_instance(copy, 2).map(drop))?;
+        simulation.run_for(seconds(delay_seconds))?;
         simulation.apply_to_hosts(copies, |copy| Action::RemoveLinkFault(copy as u32))?;
         for step in 1..=2000 {
             simulation.run_for(seconds(0.01))?;
@@ -221,12 +222,32 @@ fn assert_copies_change_no_route(copies: &[HostIndex], seed_count: u64) -> TestR
 
 #[test]
 fn copy_that_has_written_across_a_cut_changes_no_route_at_the_heal() -> TestResult {
-    assert_copies_change_no_route(&[CLONE], 8)
+    assert_copies_change_no_route(&[CLONE], 5.0, 8)
 }
 
-/// K11: few seeds show it.
+/// K11: a change that precedes the original's answer to the copy's record looks like that of a reboot.
 #[test]
 #[should_panic(expected = "the original is unrouted")]
 fn several_copies_that_have_written_across_a_cut_change_no_route_at_the_heal() {
-    assert_copies_change_no_route(&[CLONE, 5, 6, 8, 9], 400).unwrap();
+    assert_copies_change_no_route(&[CLONE, 5, 6, 8, 9], 0.0, 400).unwrap();
+}
+
+/// By the observer's clock, the last heartbeat of the first boot is more recent than the start of the second.
+#[test]
+fn suspended_observer_does_not_take_a_reboot_for_a_copy() -> TestResult {
+    [0.05, 0.3, 0.6].into_iter().try_for_each(|delay_seconds| {
+        run_scenario(THREE_REGIONS, |simulation| {
+            simulation.run_for(seconds(4.0))?;
+            simulation.apply_action(Action::Suspend(0))?;
+            simulation.apply_action(Action::Reboot(ORIGINAL))?;
+            simulation.apply_action(Action::Start(ORIGINAL, DiskState::Current))?;
+            simulation.run_for(seconds(9.0))?;
+            simulation.start_instance(ORIGINAL, 2)?;
+            simulation.run_for(seconds(delay_seconds))?;
+            simulation.apply_action(Action::Resume(0))?;
+            simulation.run_until_converged()?;
+            assert!(simulation.is_routed_everywhere(ORIGINAL, &[2]));
+            Ok(())
+        })
+    })
 }
