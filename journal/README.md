@@ -47,6 +47,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [heartbeats](design/heartbeats.md) | Failure detection by heartbeats |
 | [stopped-clocks](design/stopped-clocks.md) | Heartbeats of a suspended virtual machine |
 | [stop-summaries](design/stop-summaries.md) | How a node knows that it lacks a stop |
+| [heads-in-heartbeats](design/heads-in-heartbeats.md) | Why heartbeats do not replace the queries to owners |
 | [suspicion](design/suspicion.md) | The detector that heartbeats replaced |
 | [starts-and-exits](design/starts-and-exits.md) | Reboots without a quorum, departures, and `zroute leave` |
 | [unverified-rows](design/unverified-rows.md) | Rows from an old or empty disk, the two rules of the quorum, and what no design avoids |

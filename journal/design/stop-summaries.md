@@ -60,7 +60,7 @@ An owner would be confirmed by the first heartbeat whose proven time is after `v
 - An answer also says which dots the owner has lost. A replica can derive that from the writer's record, but not from a hash, and not before the next writer is announced.
 - The summary would change with every commit, at most ten times a second, and each change costs about 30 bytes on every link. A head as a varint above `stop_end`, beside the tag, would cost less.
 
-The field was not added, since nothing reads it yet.
+It was [built and measured](heads-in-heartbeats.md), and is slower than the queries.
 
 ## What failed
 
