@@ -46,7 +46,7 @@ export async function fetchHistory(target) {
   const query = new URLSearchParams({ [kind === "app" ? "app" : "id"]: name, limit: String(MAX_CHANGES) });
   const lines = await fetchJsonLines(`v1/history?${query}`);
   return () => {
-    renderTable("history", COLUMNS, lines.reverse().map(createCells));
+    renderTable("history", COLUMNS, lines.toReversed().map(createCells));
     const subject = name ? `of ${kind} ${name}` : "of all apps";
     getElement("history-note").textContent = `${subject}, ${lines.length > 0 ? "newest first" : "none recorded"}`;
   };
