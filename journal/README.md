@@ -36,6 +36,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule, until 0.3.0 |
 | [heal](design/heal.md) | Catch-up after a long partition |
 | [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |
+| [batched-pulls](design/batched-pulls.md) | Fetches of many owners, large joins, and the limits of a fleet |
 | [restart-confirmation](design/restart-confirmation.md) | Confirming owners after a restart |
 | [answers](design/answers.md) | Answers from an incomplete table, and what a restart remembers |
 | [bad-updates](design/bad-updates.md) | Bounds on what a faulty peer can cost |
