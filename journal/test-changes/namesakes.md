@@ -7,3 +7,10 @@
 | `several_namesakes_keep_original_unrouted.py` | `open` | `fixed` | K11 |
 | `snapshot_in_minority_routes_stopped_instance.py` | `open` | `fixed` | K13 |
 | `copy_that_has_written_across_a_cut_changes_no_route_at_the_heal` | The copy writes at the heal | 5 s before it. The expected failure with several copies still writes at the heal | The rule that made it pass kept a rebooted server's routes on a suspended observer (K11) |
+
+## Two fault scripts
+
+| Script | Change | Reason |
+| --- | --- | --- |
+| `restart_with_saved_death_gives_fresh_empty_answer.py` | Its setup checks the outdated record's arrival by the owner's link count, on the observer too, instead of by a stale answer of the seed. The verdict is the same | That record now counts as a copy's, so it masks nobody within the pause |
+| `removed_server_leaves_empty_clusters.py` | It ignores the field `history` of an explanation | The field is new, and lists past changes on purpose |

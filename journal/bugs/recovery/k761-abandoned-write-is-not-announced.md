@@ -7,6 +7,7 @@
 **Cause.** A write that was abandoned on a stalled disk took effect at the restart. The start announced only the dots of its last writer, and that write was an earlier one's. The peer
 heard of it 2 s later by anti-entropy, while its fetch of that owner was backing off for versions that no node had.
 
-**Fix.** A start announces the highest ranges of all its dots.
+**Fix.** A start announces the highest ranges of all its dots. That alone was not enough: in seed 32 the announced dots joined a fetch that had
+backed off for a lost version, and were dropped with it after its last attempt. New versions now return such a fetch to its second attempt.
 
-**Not verified** on the failing schedule, which any change of a packet replaces, and no scripted test exists. The fetch still backs off when a neighbor reports new versions.
+Announcing the start's writer at once, a wrong guess, changed nothing in seed 35.

@@ -7,6 +7,7 @@ Expected: while it is removed, no interface names the server or the app. After i
 
 # case: fixed K740
 
+import json
 import urllib.request
 
 from connectors_support import APP, create_fleet, probe_proxy, start_backend, start_proxy, write_instances
@@ -29,7 +30,10 @@ def list_traces() -> list[str]:
     for path in LISTING_PATHS:
         status, body = peer.send_request("GET", path)
         assert status == 200, f"{path} has the status {status}"
-        texts[path] = body.decode().replace(f'"app":"{APP}"', "", 1 if "explain" in path else 0)
+        texts[path] = body.decode()
+        if "explain" in path:
+            # The history describes the past, which a removal does not change.
+            texts[path] = json.dumps({**json.loads(body), "history": []})
     texts["members --dead"] = run_checked(peer, "members", "--dead")
     texts["watch"] = ""
     for line in iterate_watch(peer):

@@ -18,6 +18,12 @@ from lifecycle import make_clock_prefix
 from partitions import isolate_holder
 from polling import sample_values
 
+
+def count_links(node, member):
+    members = node.get_json("/v1/members")["members"]
+    return next(entry["link_count"] for entry in members if entry["node"] == member.name)
+
+
 with Fleet(5) as fleet:
     observer, seed, _, witness, owner = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web")])
@@ -48,6 +54,7 @@ with Fleet(5) as fleet:
     isolate_holder(fleet, witness)
     time.sleep(6)
     assert seed.get_route_ids("web") == ["web-1"]
+    current_link_count = count_links(seed, owner)
 
     owner.pause()
     observer.start([seed])
@@ -55,8 +62,10 @@ with Fleet(5) as fleet:
     fleet.heal_network()
     answers = sample_values(lambda: (observer.get_route_ids("web"), seed.get_route_ids("web")), 3.7, 0.005)
     is_owner_dead = is_dead(observer, owner)
+    link_counts = [count_links(node, owner) for node in (observer, seed)]
     owner.resume()
-    assert answers[-1][1][1] is None, f"the outdated record has not spread: {answers}"
+    # The outdated record has only the link to the witness.
+    assert max(link_counts) <= 1 < current_link_count, f"the outdated record has not spread: {link_counts}, {answers}"
 report_result(
     any(routes == [] for _, (routes, _) in answers),
     f"answers of the observer and its seed by second of the start (None is stale): {answers}; "

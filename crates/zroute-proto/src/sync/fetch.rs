@@ -30,6 +30,8 @@ const BACKOFF_STEP: Duration = millis(250);
 const MAX_BACKOFF: Duration = millis(2000);
 /// Attempts after which a fetch ends, unless routing waits for it. Anti-entropy restarts it when a neighbor has more.
 const MAX_ATTEMPTS: u8 = 8;
+/// From this attempt on, a request also names the versions that became known later.
+const JOINED_TARGETS_ATTEMPT: u8 = 2;
 /// Ranges of missing versions in a request. The reply holds everything unseen in any case.
 const MAX_MISSING_RANGES: usize = 16;
 /// Ranges that a fetch remembers. Anti-entropy finds the versions of any others again.
@@ -155,6 +157,13 @@ impl Synchronizer {
             (fetch.target, fetch.started_at, fetch.attempt_count, fetch.wait_count) = (target.clone(), now, 0, 0);
             fetch.due_at = now + grace;
         } else {
+            // Attempts for versions that no neighbor has must neither delay nor end the fetch of others.
+            let is_new = |seen: &DotSet| !seen.union(&fetch.target).union(&fetch.next_target).is_superset(target);
+            if fetch.attempt_count > JOINED_TARGETS_ATTEMPT && member.is_current() && is_new(member.replica.get_seen())
+            {
+                fetch.attempt_count = JOINED_TARGETS_ATTEMPT;
+                fetch.due_at = if is_idle { fetch.due_at.min(now + grace) } else { fetch.due_at };
+            }
             fetch.next_target.insert_all(target);
         }
         fetch.trim_targets(member.replica.get_seen());
@@ -363,7 +372,7 @@ impl Synchronizer {
             fetch.due_at = now + BULK_QUIET_TIME;
             return true;
         }
-        if fetch.attempt_count >= 2 {
+        if fetch.attempt_count >= JOINED_TARGETS_ATTEMPT {
             // The target may be lost with its owner, and must not hide later versions that a neighbor has.
             fetch.target.insert_all(&std::mem::take(&mut fetch.next_target));
             fetch.trim_targets(member.replica.get_seen());
