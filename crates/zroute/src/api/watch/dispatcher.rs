@@ -274,9 +274,14 @@ impl Dispatcher {
 
     /// Also ends the cursors of those filters.
     fn reset_filters(&mut self, is_selected: impl Fn(&str) -> bool) {
-        let queues = self.filters.extract_if(|app, _| is_selected(app)).flat_map(|(_, filter)| filter.queues);
-        queues.filter_map(|queue| queue.upgrade()).for_each(|queue| queue.mark_lagged());
-        lock_replay_buffer(&self.replay_buffer).drop_entries(|_, _| self.filters.is_empty());
+        let mut ended_ids = HashSet::new();
+        for (_, filter) in self.filters.extract_if(|app, _| is_selected(app)) {
+            ended_ids.insert(filter.id);
+            filter.queues.iter().filter_map(Weak::upgrade).for_each(|queue| queue.mark_lagged());
+        }
+        let mut replay_buffer = lock_replay_buffer(&self.replay_buffer);
+        replay_buffer.drop_filter_lines(&ended_ids);
+        replay_buffer.drop_entries(|_, _| self.filters.is_empty());
     }
 
     fn append_upsert(&mut self, owner: &OwnerView, row: &Row<'_>) {

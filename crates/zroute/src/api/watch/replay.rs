@@ -1,6 +1,6 @@
 //! Cursors, and the recent lines from which a watch resumes.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -88,6 +88,12 @@ impl ReplayBuffer {
     pub(super) fn drop_expired_entries(&mut self) {
         self.drop_entries(|_, time| time.elapsed() > RESUME_TIMEOUT);
         self.entries.shrink_to(2 * self.entries.len());
+    }
+
+    /// Drops the lines of filters whose cursors have ended. No other cursor needs them.
+    pub(super) fn drop_filter_lines(&mut self, filter_ids: &HashSet<u64>) {
+        self.entries.retain(|(_, entry)| !matches!(entry, Retained::Lines(Some(id), _) if filter_ids.contains(id)));
+        self.byte_count = self.entries.iter().map(|(_, entry)| entry.count_bytes()).sum();
     }
 
     /// Drops the oldest entry as long as `must_drop` holds for the buffer and that entry's time.
