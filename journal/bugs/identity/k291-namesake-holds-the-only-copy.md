@@ -14,3 +14,6 @@ a peer keeps a link to only one process of a name, and routed messages name no p
 **Test.** `owner_recovers_a_write_that_only_one_of_two_namesakes_holds` is expected to fail.
 
 **In 0.4.0.** It still shows. The entry on [unverified rows](../../design/unverified-rows.md) has the proof that no start avoids it.
+
+**On real agents.** A namesake is not needed. A member that has joined while the only peer in reach was down is just as unknown:
+`checkpoint_beside_empty_disk_routes_stopped_instance.py --new-member` routes the stopped instance, whether that peer has its checkpoint or its table.
