@@ -120,3 +120,32 @@ It did not read the new tests, the lab's workload or the golden files, and ran n
 | Audit: `may_conflict`, shorter metadata, a node's own long silence | Acceptable. The first two are documented, and the third needs an impaired owner |
 
 The wide ones were not narrowed, since that needs sweeps and audits to rule out false reports.
+
+## From e89cbb2e to eaf27b05
+
+This is a model's review, by an agent that wrote none of these changes. It read the diffs of the changed tests and checkers beside their entries, and ran none of them except the identity check.
+It did not see the audit's two recordings, and did not read the golden file or the new tests of the checkpoint, the history and the policies.
+
+| Change | Verdict |
+| --- | --- |
+| [checkpoint](checkpoint.md): marks, the test for a joined clone, and three setups that delete checkpoints | Right. Each setup needs a node without a copy, and the assertions are the same |
+| The same: `DeleteTable`, and the repetition with deleted tables | The old scenarios are kept. **Gap:** no scripted scenario is repeated with a deleted table and a kept checkpoint, which is the usual case |
+| The same: the upper bound on a host's knowledge | Sound, and looser: a disk counts as holding all that its table had, also after the checkpoint's deletion. No checker requires a recovery from a checkpoint, so only scripted tests do |
+| The simulator's measurements at scale keep no checkpoint | It has no entry. Their figures for restarts are those of a start without one |
+| [edge](edge.md) | As strict or stricter. K78's case keeps its 5 ms, and its larger variants are open |
+| [history](history.md), and a pattern in `watch_consistency.rs` that ignores the cursor | As strict. The ring buffer's test still requires the overwritten entry to become a gap |
+| [reverts](reverts.md): `may_have_collided`, `has_lost_stop`, the views, and the marks of K706 and K707 | The code matches the entry. The deleted test could not fail for its cause, and the unit test that replaces it exists |
+| The same: 3.5 s after a restore to an earlier boot | Acceptable. It is bounded, is listed as K604, and has an expected failure |
+| The same: the checker of stops | **Wider than its comment.** It skips every delete beside a running copy, also that of a present row, which takes a version |
+| The same: a namesake's writes as unverified rows | Slightly wide: they count whenever they were written. It can hide only an unrouted row |
+| [namesakes](namesakes.md), 54d63e12 | **The product promises less:** an own disk without its table has no routes in a minority. The guarantees state it, and the two new tests require both outcomes. The checker's new flag is never cleared, like its predecessor. K11's script is `fixed`, while the rest of K11 has its row and an expected failure |
+| 359735b5 | Stricter: the first summary can no longer arrive in a reply. The assertion is the same |
+| `verdicts_after_an_old_disk_undo_no_lost_write` | As strict. Its setup is again a snapshot, unlike what the previous review says. It waits for fresh routes to stopped rows, which is K13, so a fix of K13 needs another setup |
+| `owner_serves_no_part_of_a_recovery_whose_holder_dies` | Stricter: it also requires the conflict. The new write changes no row count |
+| `--own-write` requires 507 | Stricter. It needs at least one reply, and fails on any other status |
+| Identity check: the exemption for unverified rows | Acceptable. It covers only the rule on healthy routes, and only rows from before the loss. It is slightly wide: any outage within the 10 s extends it, also of a member that has answered. The opposite rule skips episodes with a removal or a namesake |
+| Audit: a mask after a pause under loss | Acceptable: each write of the audit has a new address, so the bound for stops applies. **Wider than its README:** it also covers restarts and outages within a region, and does not check that the observer lacked the write. No planted violation bounds it |
+| Audit: a repeat as a newer write | Acceptable in itself: it needs the same write, an outage of the owner during it, and all conditions of a lost write. No planted violation bounds it |
+| Audit: `may_be_lost` and `is_documented`, which that repeat relies on | **Wider than the documents.** They excuse a loss once all tables are lost, and know no checkpoint. P1 now requires that recovery, so seed 3's loss, from before the checkpoint, is no longer documented behavior. The identity check has the same gap |
+
+The wide ones were not narrowed.
