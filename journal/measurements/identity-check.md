@@ -100,3 +100,31 @@ These ran once each on real agents, on e89cbb2e or a build of a few commits befo
 
 Five scenarios first ran on a build that lacked the host lookups or `max-route-removal`, and were repeated. The snapshot's script has no verdict on 0.3.0, so that result is of its draft.
 No virtual machine was restored, and no table was full.
+
+## After the checkpoint
+
+A third model that wrote none of the product ran `tests/soak/identity/run DIRECTORY 6 SEED` once for each seed, on the release build of eaf27b05. Both exited with 0, and reported all 13 planted wrong answers.
+
+| Seed | Episodes | Shown rows | Checks of P1 | Checks of unverified rows | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 81, from 0.3.0 | 6 | 309,233 | 756 | 0 | 0 |
+| 82 | 6 | 346,864 | 756 | 265 | 0 |
+
+### Scenarios
+
+These ran on that build, with 1 to 5 real agents and light load. Each checkpoint scenario ran once, and sampled the rebooted server's routes, stale routes, startable rows, DNS, listing, hosts and `explain`.
+
+| Scenario | Result |
+| --- | --- |
+| A checkpoint that lacks a stop and deletes, from a crash, a clean shutdown or a backup. The owner is alive, dead, returning, retired, removed, replaced or on an empty disk; the server is cut off, or all reboot | In 26 combinations of 5 agents, no stopped or deleted instance was a route. 18 showed no such row at all. The next two rows have the others |
+| The same with an owner on an empty disk, cut off with that server in a minority | 4 stale listings had the older rows as `running` and not routable. The guarantees allow that for the owner. One was on a server that had shown the stop |
+| The same while all servers start | `explain` briefly counted the deleted row in 4, and **its domain resolved in one, [K843](../bugs/recovery/k843-checkpoint-resolves-deleted-host.md)** |
+| That pair as a majority of three | **A fresh route to a stopped instance, [K844](../bugs/recovery/k844-checkpoint-beside-empty-disk.md),** in 7 of 7 runs |
+| Random writes and reverts through a cut, kills, a reboot, a mute and an old disk, with six watches that resume from cursors | Held with 3 seeds: 108 reverts were exact or refused, 144 watches equaled their listings, and each agent's history was consistent between its gaps |
+| Reverts by actor after a gap, beside a concurrent write, and after a kill during writes | **[K840](../bugs/api/k840-revert-by-actor-ignores-gap.md), [K841](../bugs/api/k841-revert-races-with-write.md) and [K842](../bugs/api/k842-kill-leaves-history-gap.md)** |
+| A revert of 24,000 deleted rows; bad parameters, and foreign or altered cursors | Held |
+| A revert of a row that a reboot or a lease had ended at that version | It is routed again, as after any write. The runbook now says so |
+| `max-route-removal` with each kind of write, 20 concurrent deletes, leases and `zroute leave` | Held. A restart begins a new window, so 10 of 20 routes ended within `30%/60s` |
+| Hosts, ports, suspended rows, waits, `regions`, `min_routes`, `split` and `avoid_overdue` over HTTP, with bad parameters, a kill, a cut and reboots | Held. An empty `regions` gets 400, and a wait on an agent that is not ready gets 503 at once |
+
+The policies were not tried through the libraries, DNS or xDS, and no disk was full or stalled.
