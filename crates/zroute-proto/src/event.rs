@@ -50,6 +50,9 @@ pub struct WriteOptions {
     pub actor: Option<Actor>,
     /// [`crate::Config::max_route_removal`] neither refuses nor counts the write.
     pub is_forced: bool,
+    /// Changes of rows are refused unless [`crate::Node::get_own_version_and_digest`] has this value after all earlier
+    /// writes.
+    pub expected_state: Option<(u64, u64)>,
 }
 
 /// A write with its options.
@@ -115,6 +118,9 @@ pub enum WriteError {
         /// The setting.
         limit: RouteRemovalLimit,
     },
+    /// [`WriteOptions::expected_state`] is outdated.
+    #[error("other writes have changed this server's rows since this write was planned")]
+    StateChanged,
     /// The log could not be written.
     #[error("cannot write the log: {0}")]
     Disk(DiskError),

@@ -7,7 +7,7 @@ Got: both run.
 --control sends the revert after the transaction's reply.
 """
 
-# case: open K841
+# case: fixed K841
 
 import json
 import random

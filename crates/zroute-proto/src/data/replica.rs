@@ -78,6 +78,11 @@ impl Replica {
         self.history.get_seen()
     }
 
+    /// Returns the highest applied version, and the digest of the rows.
+    pub(crate) fn get_version_and_digest(&self) -> (u64, u64) {
+        (self.get_seen().get_version_end().saturating_sub(1), self.digest)
+    }
+
     pub(crate) fn covers(&self, target: &DotSet) -> bool {
         self.get_seen().is_superset(target)
     }

@@ -21,8 +21,7 @@ impl Node {
 
     /// Returns the highest version of this node that it has applied, and the digest of its rows.
     pub fn get_own_version_and_digest(&self) -> (u64, u64) {
-        let replica = &self.replicas[self.env.own_index].replica;
-        (replica.get_seen().get_version_end().saturating_sub(1), replica.digest)
+        self.replicas[self.env.own_index].replica.get_version_and_digest()
     }
 
     /// Iterates over the id, name and region of each member of the link map, also if it is removed or purged.

@@ -153,6 +153,7 @@ impl LocalWriter {
                 let Some(plan) = self.advance_plan(cx, changes, &write) else {
                     return cx.env.timers.schedule(Timer::Owner, cx.env.now);
                 };
+                let has_expected_state = self.has_expected_state(cx, &self.queue[self.stall.blocked_writes.count]);
                 let blocked = &mut self.stall.blocked_writes;
                 blocked.changed_id_hashes.extend(plan.rows.keys());
                 // A replacement also deletes the rows that the earlier writes add.
@@ -162,6 +163,7 @@ impl LocalWriter {
                             .iter()
                             .any(|change| blocked.changed_id_hashes.contains(&xxh3_64(change.id.as_bytes()))));
                 if is_independent
+                    && has_expected_state
                     && plan.count_changes() == 0
                     && plan.invalid_change.is_none()
                     && let Some(queued) = self.queue.remove(blocked.count)
@@ -465,8 +467,18 @@ impl LocalWriter {
         if self.unapplied.is_empty() { self.get_applied_size(cx) } else { self.planned_size }
     }
 
+    /// Returns whether `queued` meets its [`crate::WriteOptions::expected_state`], or can no longer be refused.
+    fn has_expected_state(&self, cx: &Context<'_>, queued: &QueuedWrite) -> bool {
+        queued.options.expected_state.filter(|_| !queued.is_admitted).is_none_or(|expected| {
+            self.unapplied.is_empty() && cx.replicas[cx.env.own_index].replica.get_version_and_digest() == expected
+        })
+    }
+
     /// Applies [`crate::Config::max_route_removal`] and the other limits. A drained node has no route to protect.
     fn admit_write(&mut self, cx: &mut Context<'_>, plan: &Plan, queued: &QueuedWrite) -> Result<(), WriteError> {
+        if !self.has_expected_state(cx, queued) {
+            return Err(WriteError::StateChanged);
+        }
         let is_exempt = plan.ended_route_count == 0
             || plan.invalid_change.is_some()
             || queued.is_admitted

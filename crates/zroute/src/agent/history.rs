@@ -20,6 +20,13 @@ pub(crate) struct HistorySnapshot {
     pub(crate) members: HashMap<NodeId, (String, String)>,
 }
 
+/// This node's own history at one instant.
+pub(crate) struct OwnSnapshot {
+    pub(crate) frames: FrameSnapshot,
+    /// See [`Node::get_own_version_and_digest`].
+    pub(crate) state: (u64, u64),
+}
+
 /// Bounds the work of [`find_main_remover`] to the default size of the history.
 const MAX_SEARCHED_BLOCKS: usize = 64;
 
@@ -70,6 +77,10 @@ impl Driver {
     /// The rows that a start loads are not changes, so the first call follows it.
     pub(super) fn renew_history_budget(&mut self) {
         get_recorder(&mut self.node).renew_budget();
+    }
+
+    pub(crate) fn snapshot_own_history(&mut self) -> OwnSnapshot {
+        OwnSnapshot { frames: self.agent.own_history.take_snapshot(), state: self.node.get_own_version_and_digest() }
     }
 
     pub(crate) fn snapshot_history(&mut self) -> HistorySnapshot {

@@ -37,7 +37,7 @@ use std::sync::Arc;
 use axum::extract::FromRef;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Json, Router, middleware};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, RwLock, Semaphore};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -67,6 +67,8 @@ pub(crate) struct ApiState {
     wait_permits: Arc<Semaphore>,
     /// Locked from the check that a write's client is connected until the protocol has the write.
     submission_lock: Arc<Mutex<()>>,
+    /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
+    revert_lock: RwLock<()>,
     large_lookup_permits: Arc<Semaphore>,
     waiting_lookup_permits: Semaphore,
     sample_permits: Semaphore,
@@ -88,6 +90,7 @@ impl ApiState {
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
             wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
             submission_lock: Arc::default(),
+            revert_lock: RwLock::default(),
             large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
             waiting_lookup_permits: Semaphore::new(routes::MAX_WAITING_LOOKUPS),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use tokio::time::{Instant, sleep, timeout};
 use zroute_client::{Revert, RevertResult, RevertedRow};
-use zroute_proto::{Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, Write};
+use zroute_proto::{
+    Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, Write, WriteOptions,
+};
 use zroute_table::Row;
 
 use super::ApiState;
@@ -17,11 +21,17 @@ use super::explain::convert_row;
 use super::history::acquire_read_permit;
 use super::json::decode_health_settings;
 use super::write_client::{WriteClient, WriteHeaders, WriteParameters, parse_actor};
-use super::writes::submit_write;
+use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
 use crate::agent::{Agent, Frame, FrameSnapshot};
 
 const MAX_LISTED_CHANGES: usize = 1000;
+/// After a conflict with another write, a revert is planned again for this long.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// The longest time for which those attempts delay a new write, which could otherwise conflict with each of them.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(250);
 
+#[derive(Clone, Copy)]
 enum Target {
     Version(u64),
     BeforeActor(Actor),
@@ -149,13 +159,44 @@ pub(super) async fn revert_rows(
 ) -> ApiResult<Json<RevertResult>> {
     api.agent.check_ready()?;
     let (target, is_dry_run) = parse_request(&api.body_budget.read_body(&api.agent, body).await?.bytes)?;
-    let (permit, agent) = (acquire_read_permit(&api).await?, api.agent.clone());
-    let plan = move || Ok((Suffix::read(&agent.own_history.take_snapshot(), &target)?.plan_revert(&agent)?, permit));
+    let attempt = || attempt_revert(&api, &client, target, is_dry_run);
+    let is_conflict = |result: &ApiResult<_>| result.as_ref().is_err_and(|error| error.code == CONCURRENT_WRITE_CODE);
+    let (deadline, mut result) = (Instant::now() + RETRY_TIMEOUT, attempt().await);
+    while is_conflict(&result) && Instant::now() < deadline {
+        // With the timeout, the delays of concurrent reverts do not add up for one write.
+        let guard = timeout(RETRY_INTERVAL, api.revert_lock.write()).await;
+        let release_time = Instant::now() + MAX_WRITE_DELAY;
+        let retries = async {
+            loop {
+                sleep(RETRY_INTERVAL).await;
+                let result = attempt().await;
+                if !is_conflict(&result) || Instant::now() >= release_time {
+                    return result;
+                }
+            }
+        };
+        result = run_with_guard(retries, guard, sleep(MAX_WRITE_DELAY)).await;
+    }
+    result
+}
+
+/// Plans a revert, and commits it unless another write comes between.
+async fn attempt_revert(
+    api: &ApiState,
+    client: &WriteClient,
+    target: Target,
+    is_dry_run: bool,
+) -> ApiResult<Json<RevertResult>> {
+    let (permit, agent) = (acquire_read_permit(api).await?, api.agent.clone());
+    let snapshot = agent.protocol.run_query(|driver| driver.snapshot_own_history()).await?;
+    let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
+    let plan = move || Ok((Suffix::read(&snapshot.frames, &target)?.plan_revert(&agent)?, permit));
     let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
     if is_dry_run {
         return Ok(Json(result));
     }
     let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
-    let Json(written) = submit_write(&api, &client, Write::Changes(changes), Some(permit)).await?;
+    let client = WriteClient { connection: client.connection.clone(), options };
+    let Json(written) = submit_write(api, &client, Write::Changes(changes), Some(permit)).await?;
     Ok(Json(RevertResult { version: written.version, dry_run: false, ..result }))
 }

@@ -47,7 +47,10 @@ impl<S: Sync> FromRequestParts<S> for WriteClient {
         let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
         let connection =
             parts.extensions.get::<ClientConnection>().expect("the server adds it to each request").clone();
-        Ok(Self { connection, options: WriteOptions { actor, is_forced: force.unwrap_or(false) } })
+        Ok(Self {
+            connection,
+            options: WriteOptions { actor, is_forced: force.unwrap_or(false), expected_state: None },
+        })
     }
 }
 

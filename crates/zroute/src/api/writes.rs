@@ -30,6 +30,7 @@ pub(super) const MAX_PENDING_WRITES: u32 = 8192;
 const BODY_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A write that needs no disk, such as a renewal, has its reply within this time even while the disk is stalled.
 const MIN_STALLED_WAIT: Duration = Duration::from_millis(250);
+pub(super) const CONCURRENT_WRITE_CODE: &str = "concurrent_write";
 const LOCAL_SOURCE: &str = "local";
 
 type WriteResponse = ApiResult<Json<WriteResult>>;
@@ -155,7 +156,11 @@ async fn write_body(
 }
 
 /// Runs `task`, and drops `guard` as soon as `task` or `release` completes.
-async fn run_with_guard<T>(task: impl Future<Output = T>, guard: impl Sized, release: impl Future<Output = ()>) -> T {
+pub(super) async fn run_with_guard<T>(
+    task: impl Future<Output = T>,
+    guard: impl Sized,
+    release: impl Future<Output = ()>,
+) -> T {
     let mut task = pin!(task);
     tokio::select! {
         output = &mut task => return output,
@@ -184,6 +189,9 @@ pub(super) async fn submit_write(
         drop(write_permit);
         let _ = sender.send(result);
     };
+    if options.expected_state.is_none() {
+        drop(api.revert_lock.read().await);
+    }
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
     let request = WriteRequest { write, options: *options };
     agent.protocol.send_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
@@ -231,6 +239,7 @@ pub(super) fn convert_write_error(error: WriteError) -> ApiError {
             "route_removal",
             format!("{error}; if it is intended, repeat it with ?force=true or --force"),
         ),
+        WriteError::StateChanged => ApiError::new(StatusCode::CONFLICT, CONCURRENT_WRITE_CODE, error),
         WriteError::OverQuota(_) => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "over_quota", error),
         WriteError::Disk(cause) if cause.is_full => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", error),
         WriteError::Disk(_) => ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", error),
