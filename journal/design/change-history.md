@@ -48,7 +48,7 @@ A wrong revert is worse than none, so completeness is not a marker that a crash 
 rows before and after it. Any mismatch between neighbors is a gap, whether a torn tail, a backup, a deleted file or a full disk has caused it.
 A merge from peers is one too, since it shows only results. A revert crosses no gap.
 
-`before_actor` can miss an actor's changes that are in an earlier gap. It refuses only if the actor's first known change directly follows one.
+An earlier gap can hide an actor's changes, so `before_actor` refuses after any gap that is not older than `since_seconds` (K840).
 
 ## The removal limit
 

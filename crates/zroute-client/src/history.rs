@@ -61,7 +61,7 @@ pub enum HistoryLine {
 }
 
 /// The body of `POST /v1/revert`. It has either `to_version` or `before_actor`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Revert {
@@ -69,6 +69,8 @@ pub struct Revert {
     pub to_version: Option<u64>,
     /// Selects the version before the first change that this server's history has of this actor.
     pub before_actor: Option<String>,
+    /// With `before_actor`: the greatest age of that actor's changes. An older gap then does not prevent the revert.
+    pub since_seconds: Option<f64>,
     /// Only report the changes.
     #[serde(default)]
     pub dry_run: bool,

@@ -5,10 +5,10 @@
 **Symptom.** `zroute revert --before-actor NAME --wait` prints `Reverted 0 instances` and `Complete`, and exits with 0, while that actor's deletes remain.
 If the actor has also written after the gap, only those changes are undone. A power loss, an old disk or a rotation of the history causes such a gap.
 
-**Cause.** `Suffix::read` takes the first recorded change of the actor, or else the current version. It refuses only if that change directly follows a gap.
-The API's rule says so, but the result does not distinguish a server that the release has not touched from one that cannot tell.
+**Cause.** `Suffix::read` took the first recorded change of the actor, or else the current version. It refused only if that change directly followed a gap.
+So the result did not distinguish a server that the release has not touched from one that cannot tell.
 
-**State.** Open. No fix was built.
+**Fix.** The first option by default, and the last as `since_seconds`. A recorded change of the actor that is older than `since_seconds` disproves it, so the revert is refused then too.
 
 | Option | Drawback |
 | --- | --- |

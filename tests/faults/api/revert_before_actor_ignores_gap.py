@@ -8,8 +8,8 @@ Got: it exits with 0, and the rows stay deleted.
 --control keeps the history.
 """
 
-# case: open-strict K840
-# case: open-strict K840 -- --partial
+# case: fixed K840
+# case: fixed K840 -- --partial
 
 import os
 import sys

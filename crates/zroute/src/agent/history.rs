@@ -22,6 +22,8 @@ pub(crate) struct HistorySnapshot {
 
 /// This node's own history at one instant.
 pub(crate) struct OwnSnapshot {
+    /// The clock of the entries.
+    pub(crate) time_ms: u64,
     pub(crate) frames: FrameSnapshot,
     /// See [`Node::get_own_version_and_digest`].
     pub(crate) state: (u64, u64),
@@ -80,7 +82,11 @@ impl Driver {
     }
 
     pub(crate) fn snapshot_own_history(&mut self) -> OwnSnapshot {
-        OwnSnapshot { frames: self.agent.own_history.take_snapshot(), state: self.node.get_own_version_and_digest() }
+        OwnSnapshot {
+            time_ms: get_recorder(&mut self.node).get_time_ms(),
+            frames: self.agent.own_history.take_snapshot(),
+            state: self.node.get_own_version_and_digest(),
+        }
     }
 
     pub(crate) fn snapshot_history(&mut self) -> HistorySnapshot {

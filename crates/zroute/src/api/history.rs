@@ -33,14 +33,16 @@ struct Filter {
     limit: Option<usize>,
 }
 
+pub(super) fn parse_max_age_ms(since_seconds: Option<f64>) -> ApiResult<u64> {
+    match since_seconds.unwrap_or(f64::MAX) {
+        seconds @ 0.0..=f64::MAX => Ok((seconds * 1000.0) as u64),
+        seconds => Err(ApiError::invalid(format!("since_seconds {seconds} is invalid: expected 0 or more"))),
+    }
+}
+
 impl Filter {
     fn parse(HistoryFilter { app, id, node, actor, since_seconds, limit }: HistoryFilter) -> ApiResult<Self> {
-        let max_age_ms = match since_seconds.unwrap_or(f64::MAX) {
-            seconds @ 0.0..=f64::MAX => (seconds * 1000.0) as u64,
-            seconds => {
-                return Err(ApiError::invalid(format!("since_seconds {seconds} is invalid: expected 0 or more")));
-            }
-        };
+        let max_age_ms = parse_max_age_ms(since_seconds)?;
         let actor = actor.filter(|actor| !actor.is_empty());
         Ok(Self {
             app: parse_optional_name("app", app)?,

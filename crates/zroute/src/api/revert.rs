@@ -18,11 +18,11 @@ use zroute_table::Row;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::explain::convert_row;
-use super::history::acquire_read_permit;
+use super::history::{acquire_read_permit, parse_max_age_ms};
 use super::json::decode_health_settings;
 use super::write_client::{WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
-use crate::agent::{Agent, Frame, FrameSnapshot};
+use crate::agent::{Agent, Frame, OwnSnapshot};
 
 const MAX_LISTED_CHANGES: usize = 1000;
 /// After a conflict with another write, a revert is planned again for this long.
@@ -34,7 +34,7 @@ const MAX_WRITE_DELAY: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy)]
 enum Target {
     Version(u64),
-    BeforeActor(Actor),
+    BeforeActor { actor: Actor, max_age_ms: u64 },
 }
 
 fn iter_changes(frame: &Frame) -> impl Iterator<Item = HistoryChange<'_>> {
@@ -54,25 +54,27 @@ struct Suffix {
 }
 
 impl Suffix {
-    fn read(snapshot: &FrameSnapshot, target: &Target) -> ApiResult<Self> {
+    fn read(snapshot: &OwnSnapshot, target: &Target) -> ApiResult<Self> {
         let (mut frames, mut min_version, mut highest_version) = (Vec::new(), 0, 0);
         let mut to_version = if let Target::Version(version) = target { Some(*version) } else { None };
-        // The actor may have written within a gap that its first known change directly follows.
-        let (mut is_after_gap, mut is_actor_after_gap) = (false, false);
-        for (frame, follows_gap) in snapshot.iter_frames() {
-            let has_gap = HistoryEntries::new(&frame.records).any(|entry| matches!(entry, HistoryEntry::Gap { .. }));
+        // The time by which the last gap had ended, and that of the actor's first recorded change.
+        let (mut gap_time_ms, mut actor_time_ms) = (None, None);
+        for (frame, follows_gap) in snapshot.frames.iter_frames() {
+            let last_gap =
+                HistoryEntries::new(&frame.records).filter(|entry| matches!(entry, HistoryEntry::Gap { .. })).last();
+            let has_gap = last_gap.is_some();
             highest_version = frame.end.version;
             if follows_gap || has_gap {
-                (min_version, is_after_gap) = (if has_gap { frame.end.version } else { frame.start.version }, true);
+                min_version = if has_gap { frame.end.version } else { frame.start.version };
+                gap_time_ms = gap_time_ms.max(Some(last_gap.map_or(frame.start_time_ms, |gap| gap.get_time_ms())));
                 frames.clear();
             }
-            if let (None, Target::BeforeActor(actor)) = (to_version, target)
+            if let (None, Target::BeforeActor { actor, .. }) = (to_version, target)
                 && let Some(change) = iter_changes(&frame).find(|change| change.actor == Some(actor.as_str()))
             {
                 to_version = change.version.map(|version| version.saturating_sub(1));
-                is_actor_after_gap = is_after_gap && iter_changes(&frame).next() == Some(change);
+                actor_time_ms = Some(change.time_ms);
             }
-            is_after_gap &= has_gap || iter_changes(&frame).next().is_none();
             if !has_gap && to_version.is_some_and(|version| frame.end.version > version) {
                 frames.push(frame);
             }
@@ -83,14 +85,28 @@ impl Suffix {
                 "to_version {to_version} is invalid: this server's highest version is {highest_version}"
             )));
         }
-        if to_version < min_version || is_actor_after_gap {
+        if to_version < min_version {
             let subject = match target {
                 Target::Version(_) => format!("to_version {to_version}"),
-                Target::BeforeActor(actor) => format!("the first change of before_actor {actor:?}"),
+                Target::BeforeActor { actor, .. } => format!("the first change of before_actor {actor:?}"),
             };
             return Err(create_short_history_error(format!(
                 "this server's history may not reach {subject}; the lowest to_version is {min_version}"
             )));
+        }
+        if let (Target::BeforeActor { actor, max_age_ms }, Some(gap_time_ms)) = (target, gap_time_ms) {
+            let get_age_ms = |time_ms| snapshot.time_ms.saturating_sub(time_ms);
+            // An older change of the actor disproves `max_age_ms`.
+            if get_age_ms(gap_time_ms) <= *max_age_ms
+                || actor_time_ms.is_some_and(|time_ms| get_age_ms(time_ms) > *max_age_ms)
+            {
+                return Err(create_short_history_error(format!(
+                    "this server's history has a gap until {} s ago, which may hide changes of before_actor {actor:?}; \
+                     if that actor began later, give its age in since_seconds or --since-seconds; \
+                     the lowest to_version is {min_version}",
+                    get_age_ms(gap_time_ms) / 1000
+                )));
+            }
         }
         Ok(Self { to_version, highest_version, frames })
     }
@@ -141,11 +157,16 @@ fn parse_request(body: &[u8]) -> ApiResult<(Target, bool)> {
         ApiError::invalid(format!("the body is invalid: {:.200}", error.to_string().escape_debug().to_string()))
     })?;
     match revert {
-        Revert { to_version: Some(version), before_actor: None, dry_run } => Ok((Target::Version(version), dry_run)),
-        Revert { to_version: None, before_actor: Some(actor), dry_run } => {
-            Ok((Target::BeforeActor(parse_actor("before_actor", actor.as_bytes())?), dry_run))
+        Revert { to_version: Some(version), before_actor: None, since_seconds: None, dry_run } => {
+            Ok((Target::Version(version), dry_run))
         }
-        _ => Err(ApiError::invalid("the body is invalid: expected either to_version or before_actor")),
+        Revert { to_version: None, before_actor: Some(actor), since_seconds, dry_run } => {
+            let actor = parse_actor("before_actor", actor.as_bytes())?;
+            Ok((Target::BeforeActor { actor, max_age_ms: parse_max_age_ms(since_seconds)? }, dry_run))
+        }
+        _ => Err(ApiError::invalid(
+            "the body is invalid: expected either to_version, or before_actor with an optional since_seconds",
+        )),
     }
 }
 
@@ -190,7 +211,7 @@ async fn attempt_revert(
     let (permit, agent) = (acquire_read_permit(api).await?, api.agent.clone());
     let snapshot = agent.protocol.run_query(|driver| driver.snapshot_own_history()).await?;
     let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
-    let plan = move || Ok((Suffix::read(&snapshot.frames, &target)?.plan_revert(&agent)?, permit));
+    let plan = move || Ok((Suffix::read(&snapshot, &target)?.plan_revert(&agent)?, permit));
     let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
     if is_dry_run {
         return Ok(Json(result));

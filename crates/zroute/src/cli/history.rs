@@ -42,6 +42,9 @@ pub struct RevertArguments {
     /// Write them as they were before this writer's first change
     #[arg(long, value_name = "NAME", conflicts_with = "to_version")]
     before_actor: Option<String>,
+    /// That writer began within the last SECONDS, so ignore older gaps in the history
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "to_version")]
+    since_seconds: Option<Duration>,
     /// Only print the changes
     #[arg(long, conflicts_with = "wait")]
     dry_run: bool,
@@ -109,8 +112,9 @@ pub(super) async fn print_history(session: &mut Session, arguments: HistoryArgum
 }
 
 async fn request_revert(session: &Session, arguments: RevertArguments) -> Result<(RevertResult, String), Error> {
-    let RevertArguments { to_version, before_actor, dry_run } = arguments;
-    let result = session.client.revert_rows(&Revert { to_version, before_actor, dry_run }).await?;
+    let RevertArguments { to_version, before_actor, since_seconds, dry_run } = arguments;
+    let since_seconds = since_seconds.map(|duration| duration.as_secs_f64());
+    let result = session.client.revert_rows(&Revert { to_version, before_actor, since_seconds, dry_run }).await?;
     let summary = format!("{} to version {}", format_count(result.change_count, "instance"), result.to_version);
     Ok((result, summary))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -222,6 +223,28 @@ async fn revert_crosses_no_damaged_lost_or_recovered_part_of_the_history() {
         version = agent.client.revert_rows(&create_revert(lost_version)).await.unwrap().version;
         assert_eq!(list_rows(&agent).await, rows, "after {damage}");
     }
+}
+
+#[tokio::test]
+async fn revert_by_actor_ignores_only_a_gap_that_is_older_than_since_seconds() {
+    let mut agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.stop(Signal::KILL).await;
+    fs::remove_file(agent.get_path("data/history.log")).unwrap();
+    let agent = agent.start().await;
+    let (rows, gap_time) = (list_rows(&agent).await, Instant::now());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    agent.client.clone().with_actor(Some("deploy")).delete_instance("a").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let create_actor_revert =
+        |actor: &str, since_seconds| Revert { before_actor: Some(actor.into()), since_seconds, ..Revert::default() };
+    for (actor, since_seconds) in [("deploy", None), ("other", None), ("deploy", Some(3600.0)), ("deploy", Some(0.0))] {
+        assert_short_history(&agent, create_actor_revert(actor, since_seconds)).await;
+    }
+    let since_seconds = gap_time.elapsed().as_secs_f64() - 1.0;
+    let (is_success, output) = agent.run_cli(&format!("revert --before-actor deploy --since-seconds {since_seconds}"));
+    assert!(is_success, "{output}");
+    assert_eq!(list_rows(&agent).await, rows);
 }
 
 #[tokio::test]
