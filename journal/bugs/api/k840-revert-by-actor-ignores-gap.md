@@ -18,3 +18,4 @@ So the result did not distinguish a server that the release has not touched from
 | Take the release's start as a parameter, and refuse after a later gap | A new parameter, and it depends on the wall clock |
 
 **Test.** `tests/faults/api/revert_before_actor_ignores_gap.py`, also with `--partial`. Both hold with `--control`.
+Since the fix of K842 a start closes their gap from the log, so `revert_by_actor_ignores_only_a_gap_that_is_older_than_since_seconds` tests the refusal.

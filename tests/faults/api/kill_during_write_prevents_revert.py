@@ -7,7 +7,7 @@ Got: 409 `history_too_short`, after some of the kills.
 --control ends the writes before each kill.
 """
 
-# case: open K842
+# case: fixed K842
 
 import contextlib
 import threading

@@ -4,6 +4,7 @@
 //! written by atomic replacement of the file. Each later frame is one group commit, so only the last frame can be torn.
 //! A frame is its payload length (8 bytes), a checksum of that length, the payload and a checksum of the payload.
 
+pub(crate) mod change_history;
 mod checkpoint;
 mod reader;
 mod replay;

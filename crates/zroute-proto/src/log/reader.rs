@@ -11,7 +11,7 @@ use super::{
 use crate::data::change::{Change, ChangeIter};
 use crate::data::compression::read_block;
 use crate::data::snapshot::Snapshot;
-use crate::data::transaction::{SealedTransaction, Transaction};
+use crate::data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 use crate::encoding::{CHECKSUM_BYTES, decode, verify_checksum};
 use crate::identity::dots::{Dot, DotSet};
 use crate::identity::history::History;
@@ -68,13 +68,13 @@ impl FrameReader<'_> {
 }
 
 /// Where the log has a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Origin<'a> {
     Checkpoint,
-    Transaction,
+    Transaction(&'a TransactionHeader),
 }
 
-type Visitor<'a> = dyn FnMut(Origin, Dot, Change<'_>) + 'a;
+type Visitor<'a> = dyn FnMut(Origin<'_>, Dot, Change<'_>) + 'a;
 
 /// The state that the frames so far describe.
 #[derive(Default)]
@@ -92,6 +92,8 @@ struct FrameDecoder {
 pub(super) struct LogSummary {
     /// Without entries. Its dots and its history include those of the later frames.
     pub checkpoint: Option<Checkpoint>,
+    /// The highest version of the checkpoint alone.
+    pub checkpoint_version: Option<u64>,
     pub damage: Damage,
 }
 
@@ -160,7 +162,7 @@ impl FrameDecoder {
         history.expect_dots(&dots);
         for (dot, change) in dots.iter().zip(ChangeIter(&transaction.changes)) {
             if !history.get_seen().contains(dot) {
-                visit(Origin::Transaction, dot, change);
+                visit(Origin::Transaction(&transaction.header), dot, change);
                 if change.content.is_none() {
                     history.insert_delete(dot, change.id);
                 }
@@ -204,5 +206,7 @@ pub(super) fn read_log(source: &mut dyn LogSource, visit: &mut Visitor<'_>) -> R
             Err(_) => corruption,
         };
     }
-    Ok(LogSummary { checkpoint: decoder.into_checkpoint(), damage })
+    let checkpoint_version =
+        decoder.checkpoint.as_ref().map(|checkpoint| checkpoint.snapshot.seen.get_version_end().saturating_sub(1));
+    Ok(LogSummary { checkpoint: decoder.into_checkpoint(), checkpoint_version, damage })
 }

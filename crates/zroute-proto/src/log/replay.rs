@@ -46,9 +46,9 @@ fn hash_id(id: &str) -> [u8; 16] {
 /// Reads a log up to its first damaged frame. [`crate::Node::new`] reads `source` again, so it must not change.
 pub fn replay_source(mut source: impl LogSource + 'static) -> Result<Replay, LogError> {
     let (mut keys, mut upserts, mut checkpoint_row_count) = (HashMap::default(), Usage::default(), 0);
-    let LogSummary { checkpoint, damage } = read_log(&mut source, &mut |origin, dot, change| {
+    let LogSummary { checkpoint, damage, .. } = read_log(&mut source, &mut |origin, dot, change| {
         upserts = upserts + Usage::sum_upserts([change].into_iter());
-        if origin == Origin::Checkpoint {
+        if matches!(origin, Origin::Checkpoint) {
             return checkpoint_row_count += 1;
         }
         let summary: &mut KeySummary = keys.entry(hash_id(change.id)).or_default();
@@ -111,7 +111,7 @@ impl Replay {
             let summary = self.keys.get(&hash_id(change.id)).copied().unwrap_or_default();
             let is_held = match origin {
                 Origin::Checkpoint => summary & SUPERSEDES_FLAG == 0,
-                Origin::Transaction => summary >> FLAG_BITS == dot.version,
+                Origin::Transaction(_) => summary >> FLAG_BITS == dot.version,
             };
             if is_held && change.content.is_some() {
                 visit(dot, change);

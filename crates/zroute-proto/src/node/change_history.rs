@@ -3,6 +3,8 @@
 use super::Node;
 use crate::data::change_history::ChangeRecorder;
 use crate::data::label::NodeId;
+use crate::log::LogSource;
+use crate::log::change_history::{MAX_DERIVED_COUNT, derive_records};
 
 impl Node {
     /// Starts to record changes: up to `own_bytes` of this node's until they are taken, and `other_bytes` of the others'.
@@ -22,6 +24,17 @@ impl Node {
     /// Returns the highest version of this node that it has applied, and the digest of its rows.
     pub fn get_own_version_and_digest(&self) -> (u64, u64) {
         self.replicas[self.env.own_index].replica.get_version_and_digest()
+    }
+
+    /// Returns the records of this node's changes since `start`, an earlier [`Self::get_own_version_and_digest`], if `log`
+    /// has all of them.
+    pub fn derive_own_records(&self, mut log: impl LogSource, start: (u64, u64)) -> Option<Vec<u8>> {
+        let (env, end) = (&self.env, self.get_own_version_and_digest());
+        // The log does not say which rows a removal has hidden.
+        let is_derivable = start.0 < end.0
+            && self.replicas[env.own_index].replica.history.get_removal().is_none()
+            && self.replicas.get_own_table(env).get_row_count(env.own_index) <= MAX_DERIVED_COUNT;
+        is_derivable.then(|| derive_records(&mut log, env.id, [start, end], env.get_unix_time_ms()))?
     }
 
     /// Iterates over the id, name and region of each member of the link map, also if it is removed or purged.

@@ -1,11 +1,13 @@
 //! The protocol thread's side of the history of changes.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zroute_proto::{ChangeRecorder, HistoryEntries, HistoryEntry, Node, NodeId};
 
+use super::data_directory::LOG_FILE;
 use super::own_history::{FrameSnapshot, OwnHistory, RowState};
 use super::{DataDirectory, Driver};
 use crate::config::Settings;
@@ -45,7 +47,12 @@ pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node
     let [disk_bytes, memory_bytes] =
         [settings.history_disk_mib, settings.history_memory_mib].map(|size| usize::from(size) << 20);
     node.enable_history(disk_bytes / 2, memory_bytes);
-    OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms())
+    let history = OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms());
+    // A transaction reaches the log before the history, so a kill can separate them.
+    history.restore_last_records(|RowState { version, digest }| {
+        node.derive_own_records(File::open(directory.get_file_path(LOG_FILE)).ok()?, (version, digest))
+    });
+    history
 }
 
 /// Returns the actor that has ended the most routes of other owners within `max_age`, net of those it has added.

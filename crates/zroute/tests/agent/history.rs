@@ -138,6 +138,32 @@ async fn own_history_survives_a_kill_after_each_write() {
 }
 
 #[tokio::test]
+async fn start_derives_the_missing_end_of_the_history_from_the_log() {
+    let mut agent = TestAgent::start_single().await;
+    let (path, mut expected) = (agent.get_path("data/history.log"), Vec::new());
+    for table in [TableState::Kept, TableState::Deleted] {
+        let leased_row = Row { ttl_seconds: Some(3600), ..create_row("a", "web") };
+        let version = agent.client.replace_instances(&[leased_row, create_row("b", "web")]).await.unwrap();
+        agent = agent.restart(Signal::KILL).await;
+        let (rows, content) = (list_rows(&agent).await, fs::read(&path).unwrap());
+        let deploy = agent.client.clone().with_actor(Some("deploy"));
+        deploy.put_instance(&create_stopped_row("a", "web")).await.unwrap();
+        deploy.replace_instances(&[create_row("a", "db"), create_row("c", "db")]).await.unwrap();
+        expected = list_history(&agent, json!({})).await;
+        agent.stop(Signal::KILL).await;
+        fs::write(&path, content).unwrap();
+        if matches!(table, TableState::Deleted) {
+            fs::remove_file(&agent.status.table_path).unwrap();
+        }
+        agent = agent.start().await;
+        assert_eq!(list_history(&agent, json!({})).await, expected);
+        agent.client.revert_rows(&create_revert(version)).await.unwrap();
+        assert_eq!(list_rows(&agent).await, rows);
+    }
+    assert!(!expected.contains(&"gap".to_owned()), "{expected:?}");
+}
+
+#[tokio::test]
 async fn revert_restores_the_rows_of_every_version() {
     let (agent, mut states) = (TestAgent::start_single().await, Vec::new());
     for step in 0..40_usize {

@@ -97,6 +97,24 @@ impl OwnHistory {
         Self { paths, max_segment_bytes: max_bytes / 2, state, has_pending_frames, attempted_count }
     }
 
+    /// Adds the records that `derive_records` returns for the changes between the stored frames and the current rows.
+    /// It must precede [`Self::push_records`].
+    pub(super) fn restore_last_records(&self, derive_records: impl FnOnce(RowState) -> Option<Vec<u8>>) {
+        let (segments, (end, time_ms)) = {
+            let state = self.lock_state();
+            (state.segments.clone(), state.current)
+        };
+        let Some((file, length)) = segments.iter().flatten().rfind(|(_, length)| *length > 0) else { return };
+        let mut reader = FrameReader::new(file, *length);
+        if let Some(start) = reader.by_ref().last().map(|frame| frame.end)
+            && reader.offset == *length
+            && let Some(records) = derive_records(start)
+        {
+            self.lock_state().current.0 = start;
+            self.push_records(records, end, time_ms);
+        }
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
