@@ -149,3 +149,16 @@ It did not see the audit's two recordings, and did not read the golden file or t
 | Audit: `may_be_lost` and `is_documented`, which that repeat relies on | **Wider than the documents.** They excuse a loss once all tables are lost, and know no checkpoint. P1 now requires that recovery, so seed 3's loss, from before the checkpoint, is no longer documented behavior. The identity check has the same gap |
 
 The wide ones were not narrowed.
+
+## Copies and the original disk, and two fault scripts
+
+This is a model's review of [namesakes](namesakes.md) (54d63e12, 1e2fa7ff and 0c0a472a), by an agent that wrote none of these changes. It read the diffs and ran none of these tests.
+
+| Change | Verdict |
+| --- | --- |
+| `running_instances_stay_routed_through_a_start_without_a_table_in_a_minority`, now two tests | Right for the new rule, by which **the product promises less** in a minority. The test of the majority is stricter: it checks every 10 ms, and not only after 60 s |
+| The simulator's checker of conflicts | **Wider,** as that rule requires. `has_started_in_minority` is never cleared, like its predecessor. It can hide only an unrouted row |
+| The marks of K11 and K13 | Stricter |
+| `copy_that_has_written_across_a_cut_changes_no_route_at_the_heal` | **Weaker, not as strict.** Its timing changed because the product no longer meets the old one. The expected failure has five copies, so no test has one copy that writes at the heal. It should get one, as an expected failure of K11 if it fails |
+| `restart_with_saved_death_gives_fresh_empty_answer.py` | Acceptable. The trigger, the timing and the verdict are the same, and the setup now checks the observer too. **Slightly loose:** a dead member's `link_count` is 0, so `<= 1` also passes if a node counts the owner as dead, without the record. That hides no failure, since an empty answer is the verdict, but `== 1` would be exact. It was not shown that the script still fails without the fix of K483 |
+| `removed_server_leaves_empty_clusters.py` | Acceptable. Only the new field `history` is ignored, which the API documents, and the old exemption of one `app` field is gone. The docstring's "no interface names the server" is now too wide: `explain` and `/v1/history` name it in past changes |
