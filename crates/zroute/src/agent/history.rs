@@ -1,11 +1,13 @@
 //! The protocol thread's side of the history of changes.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zroute_proto::{ChangeRecorder, HistoryEntries, HistoryEntry, Node, NodeId};
 
+use super::data_directory::LOG_FILE;
 use super::own_history::{FrameSnapshot, OwnHistory, RowState};
 use super::{DataDirectory, Driver};
 use crate::config::Settings;
@@ -18,6 +20,15 @@ pub(crate) struct HistorySnapshot {
     pub(crate) other_records: Vec<Arc<Vec<u8>>>,
     /// The name and region of each member.
     pub(crate) members: HashMap<NodeId, (String, String)>,
+}
+
+/// This node's own history at one instant.
+pub(crate) struct OwnSnapshot {
+    /// The clock of the entries.
+    pub(crate) time_ms: u64,
+    pub(crate) frames: FrameSnapshot,
+    /// See [`Node::get_own_version_and_digest`].
+    pub(crate) state: (u64, u64),
 }
 
 /// Bounds the work of [`find_main_remover`] to the default size of the history.
@@ -36,7 +47,12 @@ pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node
     let [disk_bytes, memory_bytes] =
         [settings.history_disk_mib, settings.history_memory_mib].map(|size| usize::from(size) << 20);
     node.enable_history(disk_bytes / 2, memory_bytes);
-    OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms())
+    let history = OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms());
+    // A transaction reaches the log before the history, so a kill can separate them.
+    history.restore_last_records(|RowState { version, digest }| {
+        node.derive_own_records(File::open(directory.get_file_path(LOG_FILE)).ok()?, (version, digest))
+    });
+    history
 }
 
 /// Returns the actor that has ended the most routes of other owners within `max_age`, net of those it has added.
@@ -70,6 +86,14 @@ impl Driver {
     /// The rows that a start loads are not changes, so the first call follows it.
     pub(super) fn renew_history_budget(&mut self) {
         get_recorder(&mut self.node).renew_budget();
+    }
+
+    pub(crate) fn snapshot_own_history(&mut self) -> OwnSnapshot {
+        OwnSnapshot {
+            time_ms: get_recorder(&mut self.node).get_time_ms(),
+            frames: self.agent.own_history.take_snapshot(),
+            state: self.node.get_own_version_and_digest(),
+        }
     }
 
     pub(crate) fn snapshot_history(&mut self) -> HistorySnapshot {

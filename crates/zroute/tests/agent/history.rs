@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -137,6 +138,32 @@ async fn own_history_survives_a_kill_after_each_write() {
 }
 
 #[tokio::test]
+async fn start_derives_the_missing_end_of_the_history_from_the_log() {
+    let mut agent = TestAgent::start_single().await;
+    let (path, mut expected) = (agent.get_path("data/history.log"), Vec::new());
+    for table in [TableState::Kept, TableState::Deleted] {
+        let leased_row = Row { ttl_seconds: Some(3600), ..create_row("a", "web") };
+        let version = agent.client.replace_instances(&[leased_row, create_row("b", "web")]).await.unwrap();
+        agent = agent.restart(Signal::KILL).await;
+        let (rows, content) = (list_rows(&agent).await, fs::read(&path).unwrap());
+        let deploy = agent.client.clone().with_actor(Some("deploy"));
+        deploy.put_instance(&create_stopped_row("a", "web")).await.unwrap();
+        deploy.replace_instances(&[create_row("a", "db"), create_row("c", "db")]).await.unwrap();
+        expected = list_history(&agent, json!({})).await;
+        agent.stop(Signal::KILL).await;
+        fs::write(&path, content).unwrap();
+        if matches!(table, TableState::Deleted) {
+            fs::remove_file(&agent.status.table_path).unwrap();
+        }
+        agent = agent.start().await;
+        assert_eq!(list_history(&agent, json!({})).await, expected);
+        agent.client.revert_rows(&create_revert(version)).await.unwrap();
+        assert_eq!(list_rows(&agent).await, rows);
+    }
+    assert!(!expected.contains(&"gap".to_owned()), "{expected:?}");
+}
+
+#[tokio::test]
 async fn revert_restores_the_rows_of_every_version() {
     let (agent, mut states) = (TestAgent::start_single().await, Vec::new());
     for step in 0..40_usize {
@@ -222,6 +249,28 @@ async fn revert_crosses_no_damaged_lost_or_recovered_part_of_the_history() {
         version = agent.client.revert_rows(&create_revert(lost_version)).await.unwrap().version;
         assert_eq!(list_rows(&agent).await, rows, "after {damage}");
     }
+}
+
+#[tokio::test]
+async fn revert_by_actor_ignores_only_a_gap_that_is_older_than_since_seconds() {
+    let mut agent = TestAgent::start_single().await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    agent.stop(Signal::KILL).await;
+    fs::remove_file(agent.get_path("data/history.log")).unwrap();
+    let agent = agent.start().await;
+    let (rows, gap_time) = (list_rows(&agent).await, Instant::now());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    agent.client.clone().with_actor(Some("deploy")).delete_instance("a").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let create_actor_revert =
+        |actor: &str, since_seconds| Revert { before_actor: Some(actor.into()), since_seconds, ..Revert::default() };
+    for (actor, since_seconds) in [("deploy", None), ("other", None), ("deploy", Some(3600.0)), ("deploy", Some(0.0))] {
+        assert_short_history(&agent, create_actor_revert(actor, since_seconds)).await;
+    }
+    let since_seconds = gap_time.elapsed().as_secs_f64() - 1.0;
+    let (is_success, output) = agent.run_cli(&format!("revert --before-actor deploy --since-seconds {since_seconds}"));
+    assert!(is_success, "{output}");
+    assert_eq!(list_rows(&agent).await, rows);
 }
 
 #[tokio::test]
