@@ -2,7 +2,7 @@
 
 Promise: docs/runbook.md (a removal hides the server and its rows).
 Trigger: the only server of an app dies and is removed. Then the observer's agent restarts, and the server returns with its disk.
-Expected: while it is removed, no interface names the server or the app. After its return the app is routed again.
+Expected: while it is removed, only the history names the server or the app. After its return the app is routed again.
 """
 
 # case: fixed K740
