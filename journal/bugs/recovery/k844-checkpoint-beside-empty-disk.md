@@ -12,9 +12,12 @@ It holds if the peer keeps its table or has no checkpoint, and if the owner star
 | 10.3 s | The owner is ready, lists two members, and routes the row |
 | 13.1 s | The peer is ready, and both list the holder as dead |
 
-**Probable cause,** by reading. Two of the three members that the peer reports are a quorum. Once the node is ready, `knows_all_members` requires only a fresh table, and no longer
-compares the listed members with the expected ones. So no holder is silent, and the disk counts as verified. Without a checkpoint, such a peer had no row to offer.
+**Cause.** Two of the three members that the peer reports are a quorum. Once the node was ready, `knows_all_members` required only a fresh table, but the peer floods its
+stored members at the end of its own start. In between no holder was silent, so the disk counted as verified. Without a checkpoint, such a peer had no row to offer.
 
-**State.** Open. The next thing to try is to keep that comparison in the ready phase.
+**Fix.** The disk is unverified while a peer that has reported more members than this node lists is still starting.
+
+**Rejected.** Comparing the listed members with the expected ones in the ready phase: the stored counts never fall, so the removal of a dead holder would block the
+verification for good. That comparison also ignores the reports once a neighbor is catching up, which is before its flood.
 
 **Test.** `tests/faults/recovery/checkpoint_beside_empty_disk_routes_stopped_instance.py`.

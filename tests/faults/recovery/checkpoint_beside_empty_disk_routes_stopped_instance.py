@@ -9,7 +9,7 @@ Got: it is a fresh route on both servers until the heal.
 --control lets the peer keep its table.
 """
 
-# case: open K844
+# case: fixed K844
 # case: open K291 -- --new-member
 
 import sys

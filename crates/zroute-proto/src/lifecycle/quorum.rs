@@ -3,6 +3,7 @@
 //! A part of the fleet that has restarted alone does not know who is alive, so no timeout replaces a quorum. The start
 //! accepts writes and serves stale answers while it waits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Context, FLEET_TIMEOUT, Lifecycle, LifecycleEvent, Origin};
@@ -22,8 +23,8 @@ pub(super) struct Quorum {
     is_passed: bool,
     /// Members that were not purged at the last run, or 0 for an empty disk.
     stored_member_count: usize,
-    /// The highest such count of the starting peers that have answered, apart from those with an earlier disk.
-    reported_member_count: usize,
+    /// That count of each starting peer that has answered, apart from those with an earlier disk.
+    reported_member_counts: BTreeMap<NodeId, usize>,
     /// A ready member, or a starting peer with a later disk, knows the membership better than this node's disk.
     has_later_membership_source: bool,
 }
@@ -96,12 +97,25 @@ impl Lifecycle {
 
     /// Returns whether the link map has all members, the dead ones included.
     pub(crate) fn knows_all_members(&self, cx: &Context<'_>) -> bool {
+        let listed_count = cx.replicas.iter().filter(|member| member.is_listed()).count();
+        if self.awaits_stored_members(cx, listed_count) {
+            return false;
+        }
         if self.state.get_phase() == Phase::Ready {
             return self.state.is_fresh();
         }
-        let listed_count = cx.replicas.iter().filter(|member| member.is_listed()).count();
         (!self.needs_quorum(cx.replicas) || self.has_quorum(cx))
             && listed_count >= self.count_expected_members(cx.replicas)
+    }
+
+    /// Returns whether a peer's disk has more than `listed_count` members, which that peer floods at the end of its start.
+    fn awaits_stored_members(&self, cx: &Context<'_>, listed_count: usize) -> bool {
+        let is_starting = |index| {
+            let record = &cx.topology[index].record;
+            cx.replicas[index].is_listed() && (!record.is_ready || record.is_provisional)
+        };
+        let mut counts = self.quorum.reported_member_counts.iter();
+        counts.any(|(peer, count)| *count > listed_count && cx.topology.get_index(*peer).is_some_and(is_starting))
     }
 
     /// Records whether any holder has had versions of an earlier process.
@@ -120,7 +134,11 @@ impl Lifecycle {
 
     /// Records the [`Self::get_stored_fleet`] that `peer` has `reported`.
     pub(crate) fn observe_stored_fleet(&mut self, cx: &Context<'_>, peer: NodeId, reported: StoredFleet) {
-        let Some(own) = self.get_stored_fleet(cx.topology, cx.env.id, peer) else { return };
+        let Some(own) = self.get_stored_fleet(cx.topology, cx.env.id, peer) else {
+            // The verification of inherited rows can outlast the start.
+            self.quorum.reported_member_counts.insert(peer, reported.member_count);
+            return;
+        };
         // Where all peers in reach have rebooted, only their disks show that an empty one has had an earlier run.
         self.has_predecessor |= self.state == LifecycleState::Recovering && reported.peer_sequence > 0;
         // A disk is earlier than another if it lacks a link record that the other's node had issued.
@@ -130,7 +148,8 @@ impl Lifecycle {
             sequence => sequence < own.own_sequence,
         };
         if !is_earlier {
-            self.quorum.reported_member_count = self.quorum.reported_member_count.max(reported.member_count);
+            let count = self.quorum.reported_member_counts.entry(peer).or_default();
+            *count = reported.member_count.max(*count);
             self.quorum.has_later_membership_source |= (1..reported.own_sequence).contains(&own.peer_sequence);
         }
     }
@@ -146,7 +165,7 @@ impl Lifecycle {
         let stored_count = if self.has_established_map() {
             0
         } else {
-            self.quorum.stored_member_count.max(self.quorum.reported_member_count)
+            self.quorum.reported_member_counts.values().copied().fold(self.quorum.stored_member_count, usize::max)
         };
         replicas.iter().filter(|member| member.is_listed()).count().max(stored_count)
     }

@@ -107,10 +107,16 @@ fn drain_that_the_disk_lost_returns_from_peers_across_a_partition() -> TestResul
         simulation.apply_action(Action::ForceNextStart(1))?;
         simulation.restart_agent(1, DiskState::Old)?;
         simulation.run_until_converged()?;
-        assert_eq!(simulation.get_routed_keys(0, 1), INITIAL_KEYS);
+        let is_drained = |simulation: &zroute_sim::Simulation, host| {
+            simulation.find_member(host, 1).unwrap().unroutable_reason == Some(zroute_proto::UnroutableReason::Drained)
+        };
+        // The disk of host 0 has members that have not answered, so the rows are unverified.
+        assert_eq!(simulation.get_routed_keys(0, 1), []);
+        assert!(!is_drained(simulation, 1));
 
         simulation.heal_paths(0)?;
         assert!(simulation.is_routed_everywhere(1, &[]));
+        assert!((0..4).all(|host| is_drained(simulation, host)));
         Ok(())
     })
 }
