@@ -7,8 +7,17 @@ Listings omit the row, and `explain` and `/v1/apps` count it. If a starting peer
 
 **Cause.** A restored replica's rows enter the host index, and `find_host` takes an exact match as certain, whatever the visibility of its owner.
 
-**State.** Open. The index has no owners, so a lookup cannot tell which rows are unconfirmed. Making every exact match stale while any restored owner is unconfirmed would
-let one dead server fail all domains. Unconfirmed rows could instead stay out of the index, as they did before the checkpoint.
+**Fix.** The index counts the rows of replicas that are not monotonic separately, and an entry has a flag if its answer depends on one. That answer is stale.
+The owner's flag is in the table, so a restart of the agent keeps it. It covers rows fetched from a peer too, since that peer may have restored them.
+So on a node that has never heard a dead owner, a domain that only its rows list is stale.
+
+| Rejected | Reason |
+| --- | --- |
+| Every exact match is stale while any owner is unconfirmed | One dead server would fail all domains |
+| Unconfirmed rows stay out of the index | A fresh 404, or another app's wildcard, for a domain that exists |
+
+**Other readers,** by reading. Picks, startable picks, DNS and xDS endpoints skip hidden owners. `explain` gives no content of such a row, and it and `/v1/apps` name the owner in
+`missing_owners`. The row still counts there and in the metrics of stored rows, and its app can be in `list_apps` and be an xDS cluster without endpoints.
 
 **Test.** `tests/faults/recovery/checkpoint_resolves_deleted_host.py`. It restores earlier copies of the checkpoints. Without those copies, kills directly after the delete showed it
 in 2 of 2 runs at about 40 writes a second, and in none of 5 with at most one other write.

@@ -8,7 +8,7 @@ Got: it resolves to the row's app in a fresh answer.
 --control deletes the checkpoints.
 """
 
-# case: open-strict K843
+# case: fixed K843
 
 import time
 

@@ -1,6 +1,6 @@
 //! The host index: a second [`directory`](super::directory), whose slots link to one entry for each host.
 //!
-//! An entry is a [`HostHeader`], the host's key and the app, each padded to whole words. Only the row count changes in it,
+//! An entry is a [`HostHeader`], the host's key and the app, each padded to whole words. Only its counts and flags change,
 //! except that the entry of a conflict has room for any app, and receives the last one that remains.
 
 use super::{
@@ -58,13 +58,15 @@ impl HostIndex {
 }
 
 /// From the low bit: [`MARKER`] (16), key length (8), app length (6), whether several apps claim the host (1), whether the
-/// entry has room for any app (1), and the number of rows that list the host, which readers ignore (32).
+/// entry has room for any app (1), the number of rows that list the host, which readers ignore (31), and whether the
+/// answer depends on an unconfirmed row (1).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct HostHeader(pub(crate) u64);
 
 impl HostHeader {
     const CONFLICT_FLAG: u64 = 1 << 30;
     const SPARE_FLAG: u64 = 1 << 31;
+    const UNCONFIRMED_FLAG: u64 = 1 << 63;
 
     /// Returns the header of a conflict.
     pub(crate) fn new_conflict(key_length: usize) -> Self {
@@ -86,11 +88,20 @@ impl HostHeader {
     }
 
     pub(crate) fn with_row_count(self, row_count: u32) -> Self {
-        Self(u64::from(self.0 as u32) | u64::from(row_count) << 32)
+        Self(u64::from(self.0 as u32) | u64::from(row_count) << 32 | self.0 & Self::UNCONFIRMED_FLAG)
+    }
+
+    pub(crate) fn with_confirmation(self, is_confirmed: bool) -> Self {
+        Self(if is_confirmed { self.0 & !Self::UNCONFIRMED_FLAG } else { self.0 | Self::UNCONFIRMED_FLAG })
+    }
+
+    #[inline]
+    pub(crate) fn is_confirmed(self) -> bool {
+        self.0 & Self::UNCONFIRMED_FLAG == 0
     }
 
     pub(crate) fn get_row_count(self) -> u32 {
-        (self.0 >> 32) as u32
+        ((self.0 & !Self::UNCONFIRMED_FLAG) >> 32) as u32
     }
 
     #[inline]

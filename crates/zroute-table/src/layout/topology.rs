@@ -49,6 +49,10 @@ pub(crate) enum OwnerField {
 pub(crate) const OVERDUE_FIELD: OwnerField = OwnerField::LegacyCommittedMinRoutableVersion;
 pub(crate) const OVERDUE_VALUE: u64 = u64::MAX;
 
+/// From writer format 4, this field has [`UNCONFIRMED_VALUE`] while the owner's hosts are unconfirmed. No version has that value.
+pub(crate) const UNCONFIRMED_FIELD: OwnerField = OwnerField::LegacyMinRoutableVersion;
+pub(crate) const UNCONFIRMED_VALUE: u64 = u64::MAX;
+
 pub(crate) const OWNER_FIELD_COUNT: usize = 11;
 /// Writer format 2 has only the fields before [`OwnerField::Journal`].
 pub(crate) const FORMAT_2_OWNER_FIELD_COUNT: usize = OwnerField::Journal as usize;

@@ -91,6 +91,9 @@ fn find_host(snapshot: &Snapshot<'_>, host: &[u8], result: &mut HostMatch) -> Re
         if let HostMatch::App(AppName(app)) = result {
             entry.load_app(words, app)?;
         }
+        if !entry.header.is_confirmed() {
+            return Ok(Certainty::Unknown);
+        }
         if key.len() == host.len() {
             return Ok(Certainty::Known);
         }
@@ -105,7 +108,8 @@ impl Reader {
     /// Returns the app whose rows list `host`, in any state and on a live server or not. An exact name takes precedence,
     /// and then the longest wildcard. `host` may be a `Host` header: case, a port and a final dot are ignored.
     ///
-    /// Any answer but an exact match is stale while the table may lack rows. It does not allocate.
+    /// Any answer but an exact match is stale while the table may lack rows. So is one that depends on an
+    /// [unconfirmed](crate::Writer::set_owner_hosts_confirmed) row. It does not allocate.
     pub fn resolve_host(&self, host: &str) -> Result<HostMatch, LookupError<HostMatch>> {
         let (mut folded, mut result) = (None, HostMatch::Unknown);
         let host = normalize_host(host, &mut folded);

@@ -28,8 +28,23 @@ use crate::{
 const RETRY_BATCH_HOSTS: usize = 256;
 const PREFETCH_DISTANCE: usize = 8;
 
-/// The number of rows of each app that list one host.
-type Claims = BTreeMap<Label, u32>;
+/// The rows of one app that list a host, either the confirmed or the unconfirmed ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    app: Label,
+    is_confirmed: bool,
+}
+
+/// The number of rows of each claim on one host.
+type Claims = BTreeMap<Claim, u32>;
+
+/// Returns the only app of `claims`, if any, and whether the confirmed claims alone give the same answer.
+fn resolve_claims(claims: &Claims) -> (Option<Label>, bool) {
+    let [first, last] = [claims.keys().next(), claims.keys().next_back()].map(|claim| claim.map(|claim| claim.app));
+    let only_app = first.filter(|_| first == last);
+    let required_count = if only_app.is_some() { 1 } else { 2 };
+    (only_app, claims.keys().filter(|claim| claim.is_confirmed).nth(required_count - 1).is_some())
+}
 
 /// A record whose hosts the index gains or loses.
 #[derive(Clone, Copy)]
@@ -37,6 +52,7 @@ pub(super) struct RecordChange {
     pub(super) offset: u32,
     /// The change of the number of rows.
     pub(super) delta: i32,
+    pub(super) is_confirmed: bool,
 }
 
 /// The part of a [`RecordChange`] that concerns one host.
@@ -59,9 +75,10 @@ fn iter_keys(metadata: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Sums the changes with equal values of `get_identity`, and removes those that cancel out.
 pub(super) fn merge_changes<K: Ord>(changes: &mut Vec<RecordChange>, get_identity: impl Fn(usize) -> K) {
-    changes.sort_by_cached_key(|change| get_identity(change.offset as usize));
+    let get_key = |change: &RecordChange| (get_identity(change.offset as usize), change.is_confirmed);
+    changes.sort_by_cached_key(get_key);
     changes.dedup_by(|change, previous| {
-        let is_same = get_identity(change.offset as usize) == get_identity(previous.offset as usize);
+        let is_same = get_key(change) == get_key(previous);
         previous.delta += if is_same { change.delta } else { 0 };
         is_same
     });
@@ -108,7 +125,7 @@ impl Allowance {
 
 pub(super) struct Hosts {
     pub(super) directory: Directory,
-    /// The claims that no entry holds, by key: those of conflicts, and those of `missing_keys`.
+    /// The claims that no entry holds, by key: those of hosts with several, and those of `missing_keys`.
     private_claims: BTreeMap<Box<[u8]>, Claims>,
     /// The keys that have no entry for lack of space.
     missing_keys: BTreeSet<Box<[u8]>>,
@@ -179,15 +196,17 @@ impl Hosts {
             let length = changes[start..].iter().take_while(|change| change.hash == hash).count();
             let mut group = &mut changes[start..start + length];
             start += length;
-            group.sort_by_key(|change| change.load_key_and_app(heap));
+            group.sort_by_key(|change| (change.load_key_and_app(heap), change.record.is_confirmed));
             while let Some(first) = group.first() {
                 first.load_key_and_app(heap).0.clone_into(&mut key);
                 let count = group.partition_point(|change| change.load_key_and_app(heap).0 == key);
-                let get_app = |change: &HostChange| change.load_key_and_app(heap).1;
+                let get_claim = |change: &HostChange| (change.load_key_and_app(heap).1, change.record.is_confirmed);
                 deltas.clear();
-                for same_app in group[..count].chunk_by(|left, right| get_app(left) == get_app(right)) {
-                    let delta: i32 = same_app.iter().map(|change| change.record.delta).sum();
-                    deltas.extend(Label::new(get_app(&same_app[0])).filter(|_| delta != 0).map(|app| (app, delta)));
+                for same_claim in group[..count].chunk_by(|left, right| get_claim(left) == get_claim(right)) {
+                    let delta: i32 = same_claim.iter().map(|change| change.record.delta).sum();
+                    let (app, is_confirmed) = get_claim(&same_claim[0]);
+                    deltas
+                        .extend(Label::new(app).filter(|_| delta != 0).map(|app| (Claim { app, is_confirmed }, delta)));
                 }
                 if !deltas.is_empty() {
                     self.update_host(heap, &key, &deltas, &mut allowance);
@@ -255,38 +274,42 @@ impl Hosts {
         heap.retire(entry.offset, entry.header.get_word_count());
     }
 
-    /// Changes the row counts of the apps in `deltas`. Readers see the host change with one store.
-    fn update_host(&mut self, heap: &mut Heap, key: &[u8], deltas: &[(Label, i32)], allowance: &mut Allowance) {
+    /// Changes the row counts of the claims in `deltas`. Readers see the host change with one store.
+    fn update_host(&mut self, heap: &mut Heap, key: &[u8], deltas: &[(Claim, i32)], allowance: &mut Allowance) {
         let entry = self.find_entry(heap, key);
         let stored_claim = entry.filter(|entry| !entry.header.is_conflict()).map(|entry| {
             let mut app = Label::EMPTY;
             entry.load_app(heap.memory.get_words(), &mut app).expect(VALID_TABLE);
-            (app, entry.header.get_row_count())
+            (Claim { app, is_confirmed: entry.header.is_confirmed() }, entry.header.get_row_count())
         });
         let mut claims = self
             .private_claims
             .remove(key)
             .unwrap_or_else(|| Claims::from_iter(stored_claim.filter(|claim| claim.1 > 0)));
-        for &(app, delta) in deltas {
-            match claims.remove(&app).unwrap_or(0).saturating_add_signed(delta) {
+        for &(claim, delta) in deltas {
+            match claims.remove(&claim).unwrap_or(0).saturating_add_signed(delta) {
                 0 => {}
-                row_count => drop(claims.insert(app, row_count)),
+                row_count => drop(claims.insert(claim, row_count)),
             }
         }
         self.missing_keys.remove(key);
-        let only_claim = claims.first_key_value().filter(|_| claims.len() == 1).map(|(&app, &count)| (app, count));
+        let (only_app, is_confirmed) = resolve_claims(&claims);
+        let only_claim = only_app.map(|app| (app, claims.values().sum()));
         match (entry, only_claim) {
             (_, None) if claims.is_empty() => entry.into_iter().for_each(|entry| self.remove_entry(heap, entry)),
-            (Some(entry), None) if entry.header.is_conflict() => {}
+            (Some(entry), None) if entry.header.is_conflict() => {
+                heap.memory.publish(entry.offset, entry.header.with_confirmation(is_confirmed).0);
+            }
             (Some(entry), Some((app, row_count))) if entry.header.is_conflict() => {
                 heap.memory.store_all(entry.offset + entry.header.get_app_offset(), pack_words(app.as_bytes()));
                 let header = entry.header.resolve_conflict(app.as_bytes().len());
-                heap.memory.publish(entry.offset, header.with_row_count(row_count).0);
+                heap.memory.publish(entry.offset, header.with_row_count(row_count).with_confirmation(is_confirmed).0);
             }
-            (Some(entry), Some((app, row_count))) if stored_claim.is_some_and(|claim| claim.0 == app) => {
-                heap.memory.publish(entry.offset, entry.header.with_row_count(row_count).0);
+            (Some(entry), Some((app, row_count))) if stored_claim.is_some_and(|claim| claim.0.app == app) => {
+                heap.memory
+                    .publish(entry.offset, entry.header.with_row_count(row_count).with_confirmation(is_confirmed).0);
             }
-            _ if self.write_entry(heap, key, entry, only_claim, allowance) => {}
+            _ if self.write_entry(heap, key, entry, only_claim, is_confirmed, allowance) => {}
             _ => {
                 publish_incompleteness(heap, true);
                 entry.into_iter().for_each(|entry| self.remove_entry(heap, entry));
@@ -305,6 +328,7 @@ impl Hosts {
         key: &[u8],
         previous: Option<HostEntry>,
         only_claim: Option<(Label, u32)>,
+        is_confirmed: bool,
         allowance: &mut Allowance,
     ) -> bool {
         let header = only_claim.map_or(HostHeader::new_conflict(key.len()), |(app, row_count)| {
@@ -314,7 +338,13 @@ impl Hosts {
             return false;
         }
         let (offset, app) = (heap.allocate(header.get_word_count()), only_claim.map_or(Label::EMPTY, |claim| claim.0));
-        heap.memory.store_all(offset, [header.0].into_iter().chain(pack_words(key)).chain(pack_words(app.as_bytes())));
+        heap.memory.store_all(
+            offset,
+            [header.with_confirmation(is_confirmed).0]
+                .into_iter()
+                .chain(pack_words(key))
+                .chain(pack_words(app.as_bytes())),
+        );
         let slot = encode_slot(hash_key(heap, key), Link::new(Kind::Record, offset));
         match previous {
             Some(previous) => {

@@ -54,7 +54,7 @@ use crate::{
         boot_clock::{RenewalClock, get_boot_hash, read_boot_clock},
         header,
         record::{MAX_FIXED_WORDS, WRITER_ID_BYTES},
-        topology::{OVERDUE_FIELD, OVERDUE_VALUE, OwnerField},
+        topology::{OVERDUE_FIELD, OVERDUE_VALUE, OwnerField, UNCONFIRMED_FIELD, UNCONFIRMED_VALUE},
     },
     shared_memory::WORD_BYTES,
 };
@@ -198,6 +198,26 @@ impl Writer {
                 writer.heap.memory.publish(offset, if is_overdue { OVERDUE_VALUE } else { 0 })
             });
         }
+    }
+
+    /// While `is_confirmed` is false, an answer of [`Reader::resolve_host`] that depends on a row of the owner is stale.
+    /// It is true for a new owner. A change applies at once, and costs a scan of the owner's rows if any lists a host.
+    pub fn set_owner_hosts_confirmed(&mut self, owner: OwnerIndex, is_confirmed: bool) {
+        if self.are_owner_hosts_confirmed(owner) == is_confirmed {
+            return;
+        }
+        let value = if is_confirmed { 0 } else { UNCONFIRMED_VALUE };
+        self.heap.memory.publish(self.get_field_offset(owner, UNCONFIRMED_FIELD), value);
+        let mut changes = self.rows.set_hosts_confirmed(&self.heap, owner, is_confirmed);
+        if !changes.is_empty() {
+            self.change_answers(|writer| {
+                writer.hosts.apply_changes(&mut writer.heap, &mut changes, writer.host_allowance)
+            });
+        }
+    }
+
+    fn are_owner_hosts_confirmed(&self, owner: OwnerIndex) -> bool {
+        self.heap.memory.load(self.get_field_offset(owner, UNCONFIRMED_FIELD)) != UNCONFIRMED_VALUE
     }
 
     /// Returns the last value of [`Self::set_owner_visibility`].

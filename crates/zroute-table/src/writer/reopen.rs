@@ -109,6 +109,10 @@ impl Writer {
         writer.heap.adopt(&inventory.blocks.used);
         writer.migrate_header(&inventory.current_offsets)?;
         writer.migrate_owner_table()?;
+        for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
+            // No record is adopted yet, so the host index does not change.
+            writer.rows.set_hosts_confirmed(&writer.heap, owner, writer.are_owner_hosts_confirmed(owner));
+        }
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         topology.resume(heap);
         directory.resume(heap);

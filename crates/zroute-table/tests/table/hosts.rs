@@ -65,6 +65,41 @@ fn exact_name_precedes_the_longest_wildcard() {
 }
 
 #[test]
+fn answer_that_depends_on_an_unconfirmed_row_is_stale() {
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    write_hosts(&mut writer, owners[0], "a", "web", &["shared.test", "disputed.test"]);
+    write_hosts(&mut writer, owners[1], "b", "web", &["shared.test", "sole.test", "*.sole.test"]);
+    write_hosts(&mut writer, owners[1], "c", "shop", &["disputed.test"]);
+    write_hosts(&mut writer, owners[1], "d", "shop", &["deleted.test"]);
+    writer.commit();
+    let list_answers = || {
+        ["shared.test", "sole.test", "a.sole.test", "disputed.test", "deleted.test", "added.test"].map(|host| {
+            match reader.resolve_host(host) {
+                Err(LookupError::Stale(found)) => format!("stale {}", describe_match(found)),
+                result => describe_match(result.unwrap()),
+            }
+        })
+    };
+    writer.delete_row(owners[1], "d");
+    write_hosts(&mut writer, owners[1], "e", "shop", &["added.test"]);
+    writer.set_owner_hosts_confirmed(owners[1], false);
+    assert_eq!(list_answers(), ["web", "stale web", "stale web", "stale (conflict)", "stale shop", "(unknown)"]);
+    writer.commit();
+    let expected = ["web", "stale web", "stale web", "stale (conflict)", "(unknown)", "stale shop"];
+    assert_eq!(list_answers(), expected);
+    let mut writer = Writer::reopen_anonymous(writer).unwrap();
+    assert_eq!(list_answers(), expected);
+    writer.set_owner_hosts_confirmed(owners[1], true);
+    assert_eq!(list_answers(), ["web", "web", "web", "(conflict)", "(unknown)", "shop"]);
+    writer.set_owner_hosts_confirmed(owners[1], false);
+    writer.delete_row(owners[0], "a");
+    writer.commit();
+    assert_eq!(list_answers(), ["stale web", "stale web", "stale web", "stale shop", "(unknown)", "stale shop"]);
+    writer.remove_owner(owners[1]);
+    assert_eq!(list_answers(), ["(unknown)"; 6]);
+}
+
+#[test]
 fn only_an_exact_match_is_fresh_while_rows_are_missing() {
     let (mut writer, reader, owners) = create_anonymous_table(1, 1);
     write_hosts(&mut writer, owners[0], "a", "web", &["*.example.org", "www.example.org"]);

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod app_runs;
+mod host_claims;
 mod records;
 mod unrouted;
 
@@ -22,7 +23,7 @@ use crate::{
         directory::TrieKind,
         hash_id, hash_label,
         record::{
-            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, claims_hosts, decode_origin, encode_record,
+            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, decode_origin, encode_record,
             prefetch_record, replace_standing,
         },
         trie::{Entry, Key},
@@ -35,6 +36,9 @@ pub(super) struct Owner {
     pub(super) record_word_count: usize,
     /// The number of the owner's rows in the tries of routes.
     pub(super) route_count: u32,
+    /// The number of the owner's rows in the host index.
+    host_row_count: u32,
+    are_hosts_confirmed: bool,
     /// The offsets of the owner's records, by the hash of their ID.
     records: IdIndex,
 }
@@ -113,7 +117,14 @@ impl RowStore {
     pub(super) fn add_owner(&mut self, owner: OwnerIndex, region: RegionIndex) {
         let index = usize::from(owner.0);
         self.owners.resize_with(self.owners.len().max(index + 1), || None);
-        self.owners[index] = Some(Owner { region, record_word_count: 0, route_count: 0, records: IdIndex::default() });
+        self.owners[index] = Some(Owner {
+            region,
+            record_word_count: 0,
+            route_count: 0,
+            host_row_count: 0,
+            are_hosts_confirmed: true,
+            records: IdIndex::default(),
+        });
     }
 
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
@@ -264,14 +275,6 @@ impl RowStore {
         }
         if !row.is_serving() {
             self.unrouted_rows.set_presence(toggle.into(), true);
-        }
-    }
-
-    /// Queues a change by `delta` of the row count of each host of the record at `offset`.
-    #[inline]
-    fn count_hosts(&mut self, heap: &Heap, offset: usize, delta: i32) {
-        if claims_hosts(heap.memory.load(offset + PORT_WORD)) {
-            self.host_changes.push(RecordChange { offset: offset as u32, delta });
         }
     }
 
