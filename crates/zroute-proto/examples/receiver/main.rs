@@ -2,7 +2,8 @@
 //!
 //! Several receivers take turns on one thread, so each turn starts with cold caches, as on a host with many agents.
 //! The first argument is their number, 8 by default. If the second is `compare-history`, only half of them keep a history,
-//! and its cost is printed. `journal/measurements/roofline.md` has the results.
+//! and its cost is printed. Further arguments select cases: `rewrites:N`, `states:N` and `new-ids:N` have N single changes
+//! in a turn, and the others are `bulk-owner` and `bulk-spread`. `journal/design/apply.md` has the results.
 //!
 //! With the arguments `checkpoint DIRECTORY OWNERS ROWS CHANGES_PER_SECOND`, it measures the checkpoint instead.
 
@@ -12,16 +13,18 @@ mod workload;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 use zroute_proto::wire::{Datagram, LinkRecord, MapEntry, Notice};
 use zroute_proto::{
-    ChangeRecorder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, Startup, Time, WriterRecord,
+    ChangeRecorder, Channel, Config, ConnectionId, Event, KEPT_TOMBSTONE_COUNT, Network, Node, NodeId, Startup, Time,
+    WriterRecord,
 };
 use zroute_table::Writer;
 
 use self::workload::{
-    BULK_ROW_COUNT, OWNER_COUNT, ROW_COUNT, WRITER, Workload, format_node, format_region, hash_index,
+    BULK_ROW_COUNT, OWNER_COUNT, ROW_COUNT, SingleChange, WRITER, Workload, format_node, format_region,
 };
 
 const PARENT: ConnectionId = ConnectionId(0);
@@ -29,10 +32,14 @@ const PARENT: ConnectionId = ConnectionId(0);
 const NOW: Time = Duration::from_secs(1);
 /// Transactions that arrive between two turns in a bulk change from all owners: about 64 kB.
 const BULK_TURN_TRANSACTIONS: usize = 64;
-/// The same under the steady load, where each has one change: 2,000 a second for 18 ms.
-const STEADY_TURN_TRANSACTIONS: usize = 36;
+/// The transactions of a case of single changes.
+const SINGLE_CHANGE_COUNT: usize = 36_000;
+const DATAGRAM_TRANSACTIONS: usize = 12;
+/// A turn of 36 single changes is 18 ms at 2,000 a second, and one of 360 at 20,000.
+const DEFAULT_CASES: &str =
+    "rewrites:36 states:36 new-ids:36 rewrites:360 states:360 new-ids:360 bulk-owner bulk-spread";
 
-/// The turns of the steady load in the second for which the history has its budget.
+/// The turns of single changes in the second for which the history has its budget.
 const STEADY_TURNS_PER_SECOND: usize = 55;
 
 /// The agent's default.
@@ -118,18 +125,26 @@ fn split_into_turns(transactions: &[Bytes]) -> Vec<Input> {
     transactions.chunks(BULK_TURN_TRANSACTIONS).map(|chunk| Input::Messages(chunk.to_vec())).collect()
 }
 
-/// Returns `turn_count` turns of single changes to random rows.
-fn generate_steady_load(workload: &mut Workload, turn_count: usize, next_sequence: &mut u64) -> Vec<Input> {
-    const DATAGRAM_TRANSACTIONS: usize = 12;
-    let mut generate_datagram = || {
-        let rows = (0..DATAGRAM_TRANSACTIONS).map(|index| hash_index(index, *next_sequence) as usize % ROW_COUNT);
-        let transactions = rows.flat_map(|row| workload.change_rows([row].into_iter()));
+/// Returns [`SINGLE_CHANGE_COUNT`] transactions of `kind`, in turns of about `turn_size`.
+fn generate_single_changes(
+    workload: &mut Workload,
+    kind: SingleChange,
+    turn_size: usize,
+    next_sequence: &mut u64,
+) -> Vec<Input> {
+    let generate_datagram = |_| {
+        let transactions = (0..DATAGRAM_TRANSACTIONS).map(|_| workload.change_single_row(kind));
         let items: Vec<u8> = transactions.flat_map(|item| postcard::to_stdvec(&item).expect("bytes encode")).collect();
         *next_sequence += 1;
         Datagram::Data { sequence: *next_sequence - 1, sent_at_ms: 0, is_urgent: false, items: &items }.encode()
     };
-    let datagram_count = STEADY_TURN_TRANSACTIONS / DATAGRAM_TRANSACTIONS;
-    (0..turn_count).map(|_| Input::Datagrams((0..datagram_count).map(|_| generate_datagram()).collect())).collect()
+    let datagrams = Vec::from_iter((0..SINGLE_CHANGE_COUNT / DATAGRAM_TRANSACTIONS).map(generate_datagram));
+    let turns = datagrams.chunks(turn_size.div_ceil(DATAGRAM_TRANSACTIONS).max(1));
+    turns.map(|datagrams| Input::Datagrams(datagrams.to_vec())).collect()
+}
+
+fn read_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Delivers `input` and does one slice of work. Returns whether more work is due.
@@ -146,6 +161,9 @@ fn run_turn(node: &mut Node, input: Option<&Input>) -> anyhow::Result<bool> {
     let deadline = node.advance(NOW, &mut DiscardingNetwork);
     while let Some(event) = node.poll_event() {
         ensure!(!matches!(event, Event::Rejected(_)), "a receiver rejected valid input: {event:?}");
+        if matches!(event, Event::WriteCheckpoint(_)) {
+            node.handle_checkpoint_result(NOW, true);
+        }
     }
     Ok(deadline <= NOW)
 }
@@ -153,8 +171,9 @@ fn run_turn(node: &mut Node, input: Option<&Input>) -> anyhow::Result<bool> {
 /// Runs all receivers in turns until they are idle, and returns the time for each.
 ///
 /// Also returns the sums of each turn's shortest time without and with a history, which exclude most preemptions.
+#[inline(never)]
 fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<(Duration, [Duration; 2])> {
-    let (start, mut sums) = (Instant::now(), [Duration::ZERO; 2]);
+    let (start, mut sums) = (read_thread_time(), [Duration::ZERO; 2]);
     for turn in 0.. {
         let mut shortest_times = [None::<Duration>; 2];
         let mut is_busy = turn < inputs.len();
@@ -174,38 +193,50 @@ fn run_turns(nodes: &mut [Node], inputs: &[Input]) -> anyhow::Result<(Duration, 
             break;
         }
     }
-    Ok((start.elapsed() / nodes.len() as u32, sums))
+    Ok(((read_thread_time() - start) / nodes.len() as u32, sums))
 }
 
 fn main() -> anyhow::Result<()> {
-    if let [command, directory, owners, rows, rate] = &Vec::from_iter(std::env::args().skip(1))[..] {
-        ensure!(command == "checkpoint", "unknown command {command:?}");
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    if let [command, directory, owners, rows, rate] = &arguments[..]
+        && command == "checkpoint"
+    {
         return checkpoint::measure_checkpoint(directory.as_ref(), owners.parse()?, rows.parse()?, rate.parse()?);
     }
-    let receiver_count =
-        std::env::args().nth(1).map_or(Ok(8), |text| text.parse::<std::num::NonZero<usize>>().map(usize::from))?;
+    let mut arguments = arguments.iter().map(String::as_str).peekable();
+    let receiver_count = arguments.next().unwrap_or("8").parse::<std::num::NonZero<usize>>()?.get();
+    let compares_history = arguments.next_if_eq(&"compare-history").is_some();
+    let cases = if arguments.peek().is_some() { arguments.collect() } else { Vec::from_iter(DEFAULT_CASES.split(' ')) };
+
     let directory = tempfile::tempdir_in("/dev/shm")?;
     let tables = (0..receiver_count).map(|index| Writer::create(directory.path().join(index.to_string())));
     let mut nodes = tables.map(|table| create_node(table?)).collect::<anyhow::Result<Vec<_>>>()?;
     run_turns(&mut nodes, &split_into_turns(&(0..OWNER_COUNT).flat_map(announce_owner).collect::<Vec<_>>()))?;
-
-    let mode = std::env::args().nth(2);
-    ensure!(matches!(mode.as_deref(), None | Some("compare-history")), "the second argument {mode:?} is unknown");
-    // Both halves have the same mean position in a turn.
-    let with_history = nodes.iter_mut().enumerate().filter(|(index, _)| mode.is_none() || matches!(index % 4, 1 | 2));
-    with_history.for_each(|(_, node)| node.enable_history(0, HISTORY_BYTES));
+    for (index, node) in nodes.iter_mut().enumerate() {
+        node.start_checkpoint(std::iter::empty(), true);
+        // Both halves have the same mean position in a turn.
+        if !compares_history || matches!(index % 4, 1 | 2) {
+            node.enable_history(0, HISTORY_BYTES);
+        }
+    }
 
     let (mut workload, mut next_sequence) = (Workload::new(OWNER_COUNT, ROW_COUNT), 0);
-    for case in ["load", "warm-up", "steady", "bulk-owner", "bulk-spread", "bulk-spread-again"] {
-        let (inputs, change_count) = match case {
+    for case in ["load", "tombstones", "warm-up"].into_iter().chain(cases) {
+        let (name, turn_size) = case.split_once(':').unwrap_or((case, "360"));
+        let (turn_size, workload) = (turn_size.parse()?, &mut workload);
+        let mut generate =
+            |kind| (generate_single_changes(workload, kind, turn_size, &mut next_sequence), SINGLE_CHANGE_COUNT);
+        let (inputs, change_count) = match name {
+            "warm-up" | "rewrites" => generate(SingleChange::Rewrite),
+            "states" => generate(SingleChange::State),
+            "new-ids" => generate(SingleChange::NewId),
             "load" => (split_into_turns(&workload.change_rows(0..ROW_COUNT)), ROW_COUNT),
-            "warm-up" | "steady" => {
-                (generate_steady_load(&mut workload, 1000, &mut next_sequence), 1000 * STEADY_TURN_TRANSACTIONS)
-            }
+            "tombstones" => (split_into_turns(&workload.fill_tombstones()), OWNER_COUNT * KEPT_TOMBSTONE_COUNT),
             "bulk-owner" => {
                 (split_into_turns(&workload.change_rows(ROW_COUNT..ROW_COUNT + BULK_ROW_COUNT)), BULK_ROW_COUNT)
             }
-            _ => (split_into_turns(&workload.change_rows(0..BULK_ROW_COUNT)), BULK_ROW_COUNT),
+            "bulk-spread" => (split_into_turns(&workload.change_rows(0..BULK_ROW_COUNT)), BULK_ROW_COUNT),
+            _ => bail!("the case {case:?} is unknown"),
         };
         let (time, [time_without, time_with]) = run_turns(&mut nodes, &inputs)?;
         let row_time = time / change_count as u32;
@@ -215,7 +246,7 @@ fn main() -> anyhow::Result<()> {
         }
         let (digest, used_mib) = (nodes[0].get_status().digest, nodes[0].table().get_used_bytes() as f64 / 1048576.0);
         println!("{case:17} {:5} ns per row; table {used_mib:.1} MiB, digest {digest:016x}", row_time.as_nanos());
-        if mode.is_some() {
+        if compares_history {
             println!("{case:17} {:+.1}% for the history", 100.0 * (time_with.div_duration_f64(time_without) - 1.0));
         }
     }
