@@ -138,6 +138,12 @@ pub(super) fn decode_header(encoded: &[u8]) -> Result<(TransactionHeader, &[u8])
     header.validate().map(|()| (header, rest))
 }
 
+/// Returns the owner that a flooded `item` names, if it is a transaction. It verifies nothing.
+pub(crate) fn decode_owner(item: &[u8]) -> Option<NodeId> {
+    let (kind, owner) = postcard::from_bytes::<(u8, NodeId)>(item).ok()?;
+    (kind == TRANSACTION_KIND).then_some(owner)
+}
+
 /// Returns what a transaction counts in the staging budgets: its decompressed changes, or the index of their ids.
 pub(super) fn estimate_staged_bytes(header: &TransactionHeader, raw_length: usize) -> usize {
     let change_count = MAX_TRANSACTION_CHANGES.min(header.change_count as usize);

@@ -51,7 +51,7 @@ impl Flooder {
                 }
                 continue;
             }
-            let schedule = |_, _: &Link| cx.env.timers.schedule_throttled(get_flush_timer(direction), millis(5));
+            let schedule = |_, _| cx.env.timers.schedule_throttled(get_flush_timer(direction), millis(5));
             cx.links.queue_item(item, priority, is_target, schedule);
         }
         if class == Class::Live {

@@ -21,8 +21,6 @@ use crate::wire::{Message, Notice};
 
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
-/// A link with this many full datagrams is flushed at once, which keeps bursts within a socket buffer.
-const MAX_WAITING_DATAGRAMS: u64 = 24;
 const REPLAY_WORK_PER_ITEM: usize = 8;
 
 impl Flooder {
@@ -106,17 +104,23 @@ impl Flooder {
         let (now, tuning) = (cx.env.now, cx.env.config.tuning);
         let cross_interval = Duration::from_micros(tuning.cross_flush_us.into());
         let down_interval = self.get_down_interval(cx, path, origin);
-        let is_primary = |connection, link: &Link| path.is_primary(connection, link);
-        cx.links.queue_item(item, priority, is_primary, |direction, link| {
+        let schedule_flush = |direction, is_full| {
             let interval = match direction {
-                _ if link.count_waiting_datagrams() >= MAX_WAITING_DATAGRAMS => Duration::ZERO,
+                _ if is_full => Duration::ZERO,
                 _ if path.topology == FloodingTopology::Uniform => cross_interval,
                 Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
                 Direction::Up | Direction::Across => cross_interval,
                 Direction::Down => down_interval,
             };
             cx.env.timers.schedule_throttled(get_flush_timer(direction), interval);
-        });
+        };
+        if priority == Priority::Notice {
+            cx.links.queue_item(item, priority, |connection, link| path.is_primary(connection, link), schedule_flush);
+        } else {
+            let is_target = |connection, link: &Link| path.is_batch_target(connection, link);
+            let is_stop = matches!(priority, Priority::Stop(_));
+            cx.links.batch_transaction(now, item, is_stop, path.source, is_target, schedule_flush);
+        }
         let is_outbound = path.is_outbound();
         if is_for_standby(item) && !path.is_down_only {
             cx.links.queue_for_subscribers(cx.env, path.source, item, priority);

@@ -87,8 +87,20 @@ impl Path {
         self.find_role(connection, link) == Some(Role::Primary)
     }
 
+    /// Like [`Self::is_primary`], but a child that is the source counts too, so that all children share one batch.
+    #[inline]
+    pub(super) fn is_batch_target(&self, connection: ConnectionId, link: &Link) -> bool {
+        (self.source != Some(connection) || link.get_direction() == Some(Direction::Down))
+            && self.classify_link(connection, link) == Some(Role::Primary)
+    }
+
     pub(super) fn find_role(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
-        let peer = link.peer.filter(|peer| peer.is_joined && self.source != Some(connection))?;
+        self.classify_link(connection, link).filter(|_| self.source != Some(connection))
+    }
+
+    #[inline]
+    fn classify_link(&self, connection: ConnectionId, link: &Link) -> Option<Role> {
+        let peer = link.peer.as_ref().filter(|peer| peer.is_joined)?;
         let is_bulk = self.class == Class::Bulk;
         let is_primary = match (peer.direction, self.topology) {
             (Direction::Up | Direction::Across, _) if self.is_down_only => return None,

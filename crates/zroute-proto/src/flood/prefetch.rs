@@ -8,8 +8,7 @@ use std::hint::black_box;
 use smallvec::SmallVec;
 
 use super::{Context, Flooder};
-use crate::data::label::NodeId;
-use crate::data::transaction::TRANSACTION_KIND;
+use crate::data::transaction::decode_owner;
 use crate::encoding::get_checksum;
 use crate::wire::split_items;
 
@@ -24,7 +23,7 @@ impl Flooder {
         while keys.len() < MAX_PREFETCHED_ITEMS
             && let Some(Ok(item)) = items.next()
         {
-            if let Ok((TRANSACTION_KIND, owner)) = postcard::from_bytes::<(u8, NodeId)>(item) {
+            if let Some(owner) = decode_owner(item) {
                 keys.push((get_checksum(item), owner));
             }
         }

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::timers::{Time, millis};
 use crate::wire::Congestion;
 
@@ -250,6 +251,11 @@ impl Pacer {
 
     pub(super) fn has_credit(&self) -> bool {
         self.credit > 0.0
+    }
+
+    /// Returns whether `byte_count` bytes may be sent at once. Like a queued item, one datagram may exceed the credit.
+    pub(super) fn has_credit_for(&self, byte_count: usize) -> bool {
+        self.credit > byte_count.saturating_sub(MAX_WHOLE_ITEM_BYTES) as f64
     }
 
     pub(super) fn charge(&mut self, byte_count: usize) {

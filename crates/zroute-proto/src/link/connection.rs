@@ -118,6 +118,8 @@ pub(crate) struct Link {
     /// Hellos have passed in both directions within the silence timeout.
     pub is_working: bool,
     pub(super) sender: LiveSender,
+    /// The least time between two small batches to another region.
+    pub(super) flush_delay: Duration,
     pub(super) receiver: LiveReceiver,
     pub(super) reassembly: Reassembly,
     pub subscription: Option<Subscription>,
@@ -154,6 +156,7 @@ impl Link {
             peer: None,
             is_working: false,
             sender: LiveSender::new(),
+            flush_delay: Duration::ZERO,
             receiver: LiveReceiver::default(),
             reassembly: Reassembly::default(),
             subscription: None,
@@ -180,11 +183,6 @@ impl Link {
 
     pub(crate) fn get_direction(&self) -> Option<Direction> {
         self.peer.map(|peer| peer.direction)
-    }
-
-    /// Returns the number of full datagrams that wait for the next flush.
-    pub(crate) fn count_waiting_datagrams(&self) -> u64 {
-        self.sender.count_waiting_datagrams()
     }
 
     pub(crate) fn is_in_region(&self) -> bool {

@@ -8,12 +8,14 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::LinkSet;
+use super::batches::{OpenBatch, SealedBatch};
 use super::connection::{Direction, Link};
 use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::parents::OVERDUE_TIMEOUT;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use super::standby::StandbyLink;
+use crate::config::Tuning;
 use crate::data::label::NodeId;
 use crate::durations::{PROBE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
@@ -64,16 +66,20 @@ struct Stream<'a> {
 }
 
 impl Link {
-    /// Returns when to try again if this link to another region should keep its batch.
+    /// Sets the delay of this link to another region.
     ///
     /// A packet's headers are as large as a change. So the batches toward a near region wait for up to half the time by
     /// which they would precede those on the longest link, whose RTT is `max_rtt`. The receiving hub uses the other half.
-    fn defer_flush(&self, env: &Environment, max_rtt: Duration) -> Option<Time> {
-        let tuning = &env.config.tuning;
+    fn update_flush_delay(&mut self, tuning: &Tuning, max_rtt: Duration) {
         let lead_time = max_rtt.saturating_sub(self.rtt.get()) / 2;
-        let due_at = self.sender.get_small_batch_time()? + (lead_time / 2).min(tuning.get_max_tree_interval());
-        // The links share one timer, so each waits for a whole number of its intervals.
-        (env.now < due_at).then(|| env.now + Duration::from_micros(tuning.cross_flush_us.into()).max(millis(1)))
+        self.flush_delay = (lead_time / 2).min(tuning.get_max_tree_interval());
+    }
+
+    /// Datagrams that were sent after `batch` was opened, such as notices, do not postpone it.
+    fn is_flush_due(&self, now: Time, batch: &OpenBatch) -> bool {
+        self.sender
+            .get_last_send_time()
+            .is_none_or(|sent_at| now >= sent_at.min(batch.get_open_time()) + self.flush_delay)
     }
 }
 
@@ -212,22 +218,46 @@ impl LinkSet {
         is_sole_link || self.is_lossy
     }
 
-    /// Adds `item` to the next batch of each link that `is_target` selects, and then passes that link to `on_queued`.
+    /// Adds `item` to the queue of each link that `is_target` selects.
+    ///
+    /// `on_queued` gets the direction of each, and whether it must be flushed at once.
     pub(crate) fn queue_item(
         &mut self,
         item: &Bytes,
         priority: Priority,
         mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
-        mut on_queued: impl FnMut(Direction, &Link),
+        mut on_queued: impl FnMut(Direction, bool),
     ) {
         for (&connection, link) in &mut self.links {
             if let Some(direction) = link.get_direction()
                 && is_target(connection, link)
             {
                 link.sender.push_item(item, priority);
-                on_queued(direction, link);
+                on_queued(direction, link.sender.is_queue_full());
             }
         }
+    }
+
+    /// Like [`Self::queue_item`] for a valid transaction, which joins the batches that its targets share.
+    ///
+    /// If `is_target` selects `source`, that link gets the transaction back in a batch with those of other sources.
+    pub(crate) fn batch_transaction(
+        &mut self,
+        now: Time,
+        item: &[u8],
+        is_stop: bool,
+        source: Option<ConnectionId>,
+        mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
+        on_queued: impl FnMut(Direction, bool),
+    ) {
+        for (&connection, link) in &self.links {
+            if let Some(direction) = link.get_direction()
+                && is_target(connection, link)
+            {
+                self.batches.add_target(connection, direction, link.flush_delay);
+            }
+        }
+        self.batches.push_transaction(now, item, is_stop, source, on_queued);
     }
 
     /// Sends `items` on one link with the next flush.
@@ -250,6 +280,31 @@ impl LinkSet {
         }
     }
 
+    /// Removes the batches in `direction`, except the small ones that wait for their links' delay.
+    fn seal_due_batches(&mut self, env: &mut Environment, direction: Direction) -> Vec<SealedBatch> {
+        if direction != Direction::Across {
+            return self.batches.seal_batches(direction, |_| true);
+        }
+        let is_across = |link: &Link| link.get_direction() == Some(Direction::Across);
+        let rtts = self.links.values().filter(|link| link.is_working && is_across(link)).map(|link| link.rtt.get());
+        let (max_rtt, tuning) = (rtts.max().unwrap_or_default(), &env.config.tuning);
+        self.links
+            .values_mut()
+            .filter(|link| is_across(link))
+            .for_each(|link| link.update_flush_delay(tuning, max_rtt));
+        self.batches.seal_batches(direction, |batch| {
+            let mut links = batch.get_targets().iter().map(|connection| self.links.get(connection));
+            let is_due =
+                !batch.is_small() || links.any(|link| link.is_none_or(|link| link.is_flush_due(env.now, batch)));
+            if !is_due {
+                // The links share one timer, so each waits for a whole number of its intervals.
+                let interval = Duration::from_micros(tuning.cross_flush_us.into()).max(millis(1));
+                env.timers.schedule(Timer::FlushAcross, env.now + interval);
+            }
+            is_due
+        })
+    }
+
     /// Sends the batches that are due, and any other queued datagrams.
     pub(crate) fn flush_live_items(&mut self, env: &mut Environment, network: &mut dyn Network) {
         for direction in [Direction::Across, Direction::Up, Direction::Down] {
@@ -257,20 +312,16 @@ impl LinkSet {
                 continue;
             }
             let tail_delay = if direction == Direction::Across { CROSS_TAIL_DELAY } else { REGION_TAIL_DELAY };
-            let links = self.links.values().filter(|link| link.is_working && link.get_direction() == Some(direction));
-            let max_rtt = links.map(|link| link.rtt.get()).max().unwrap_or_default();
+            let batches = self.seal_due_batches(env, direction);
             let links = self.links.iter_mut().filter(|(_, link)| link.get_direction() == Some(direction));
             for (&connection, link) in rotate_links(env.now, links) {
-                if direction == Direction::Across
-                    && let Some(due_at) = link.defer_flush(env, max_rtt)
-                {
-                    env.timers.schedule(Timer::FlushAcross, due_at);
-                    continue;
-                }
                 let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
                 // Repair goes first, since the burst that follows may fill the neighbor's socket buffer again.
                 link.receiver.run_timers(env.now, link.rtt.get(), &mut send);
                 env.counters.retransmitted_datagrams += link.sender.send_retransmissions(env.now, &mut send) as u64;
+                for batch in batches.iter().filter(|batch| batch.has_target(connection)) {
+                    link.sender.push_batch(env.now, batch);
+                }
                 link.sender.flush(env.now, tail_delay, link.peer.is_some_and(|peer| peer.needs_redundancy), send);
                 env.timers.schedule(Timer::Links, link.sender.get_deadline());
             }

@@ -3,6 +3,9 @@
 //! It owns hellos, sequence numbers, repair, congestion control, fragments, the choice of a parent and each neighbor's budgets.
 
 mod backlog;
+#[cfg(test)]
+mod batch_tests;
+mod batches;
 mod congestion;
 mod connection;
 mod datagrams;
@@ -14,6 +17,7 @@ mod monitor;
 mod overload_tests;
 mod padding;
 mod parents;
+mod payload;
 mod repair;
 mod send_queue;
 mod sender;
@@ -32,6 +36,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use self::backlog::InputBacklog;
+use self::batches::Batches;
 use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
 pub(crate) use self::connection::{Direction, Link, SLOW_RTT};
@@ -109,6 +114,7 @@ pub(crate) struct LinkSet {
     /// When a subscribed uplink was last heard.
     parent_heard_at: Time,
     standby: StandbyLinks,
+    batches: Batches,
     /// Moving average of the share of cross-region datagrams that were lost.
     cross_region_loss: f32,
     is_lossy: bool,
@@ -142,6 +148,7 @@ impl LinkSet {
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
             standby: StandbyLinks::default(),
+            batches: Batches::default(),
             cross_region_loss: 0.0,
             is_lossy: false,
             input_rate: InputRate::default(),

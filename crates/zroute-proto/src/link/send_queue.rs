@@ -81,8 +81,8 @@ impl SendQueue {
         self.ordinary.pop()
     }
 
-    pub(super) fn has_notice(&self) -> bool {
-        !self.notices.is_empty()
+    pub(super) fn has_transaction(&self) -> bool {
+        self.has_stop() || !self.ordinary.items.is_empty()
     }
 
     pub(super) fn has_stop(&self) -> bool {

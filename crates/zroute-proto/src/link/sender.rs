@@ -6,21 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::batches::{MAX_BATCH_BYTES, SealedBatch};
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, RECOVERY_TIME, get_timestamp};
-use super::fragments::split_item;
+use super::payload::{MIN_PACKED_BYTES, Payload, PayloadBuilder, Payloads};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
 use crate::data::label::NodeId;
 use crate::durations::FLOOD_GRACE;
-use crate::encoding::{encode_into, to_bytes};
-use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::range_set::RangeSet;
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
-use crate::wire::{Congestion, Datagram, LENGTH_PREFIX_BYTES, fits_pack, pack_items};
+use crate::wire::{Congestion, Datagram};
 
-/// Fewer queued bytes are sent as they are. Packing them costs more CPU time than their packets: see `journal/design/columns.md`.
-const MIN_PACKED_BYTES: usize = 6 << 10;
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);
 /// Interval at which a link with a backlog sends.
@@ -61,27 +58,14 @@ impl Pacers {
     }
 }
 
-/// The content of one `Data` datagram, or of one pack.
-#[derive(Debug, Default)]
-struct Batch {
-    items: Vec<u8>,
-    /// It holds a notice or a stop.
-    is_urgent: bool,
-}
-
-impl Batch {
-    fn push(&mut self, item: &[u8], is_urgent: bool) {
-        self.items = encode_into(std::mem::take(&mut self.items), &to_bytes(item));
-        self.is_urgent |= is_urgent;
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct LiveSender {
     queue: SendQueue,
+    /// The payloads of shared batches that the next flush sends. The pacers are charged for them.
+    admitted: Payloads,
     pacers: Pacers,
     /// The latest datagrams, ending just before `next_sequence`, with the times of their transmission.
-    retained: VecDeque<(Time, Batch)>,
+    retained: VecDeque<(Time, Payload)>,
     next_sequence: u64,
     /// Datagrams from this sequence on await their redundant copy.
     copied_end: u64,
@@ -102,6 +86,7 @@ impl LiveSender {
     pub(crate) fn new() -> Self {
         Self {
             queue: SendQueue::default(),
+            admitted: Payloads::new(),
             pacers: Pacers { stops: Pacer::new(), ordinary: Pacer::new() },
             retained: VecDeque::new(),
             next_sequence: 0,
@@ -122,15 +107,13 @@ impl LiveSender {
         self.next_sequence
     }
 
-    /// Returns the number of full datagrams that wait only for [`Self::flush`].
-    pub(crate) fn count_waiting_datagrams(&self) -> u64 {
-        if self.has_backlog() { 0 } else { (self.queue.count_bytes() / MAX_WHOLE_ITEM_BYTES) as u64 }
+    /// Returns whether a full batch waits only for [`Self::flush`].
+    pub(super) fn is_queue_full(&self) -> bool {
+        !self.has_backlog() && self.queue.count_bytes() >= MAX_BATCH_BYTES
     }
 
-    /// Returns the time of the last new datagram, if only transactions wait, and too few for a pack.
-    pub(super) fn get_small_batch_time(&self) -> Option<Time> {
-        let (sent_at, _) = self.retained.back()?;
-        ((1..MIN_PACKED_BYTES).contains(&self.queue.count_bytes()) && !self.queue.has_notice()).then_some(*sent_at)
+    pub(super) fn get_last_send_time(&self) -> Option<Time> {
+        self.retained.back().map(|(sent_at, _)| *sent_at)
     }
 
     fn has_backlog(&self) -> bool {
@@ -141,9 +124,24 @@ impl LiveSender {
         self.queue.push(item.clone(), priority);
     }
 
+    /// Adds a batch to the next flush. If the rate does not allow all of it at once, its transactions join the queue.
+    pub(super) fn push_batch(&mut self, now: Time, batch: &SealedBatch) {
+        self.pacers.refill(now);
+        let (is_queue_ahead, pacer) = match batch.has_ordinary_transaction() {
+            true => (self.queue.has_transaction(), &self.pacers.ordinary),
+            false => (self.queue.has_stop(), &self.pacers.stops),
+        };
+        let count_bytes = || batch.get_payloads().iter().map(|payload| payload.items.len()).sum();
+        if is_queue_ahead || !pacer.has_credit_for(count_bytes()) || !self.pacers.stops.has_credit() {
+            return batch.iter_items().for_each(|(item, priority)| self.queue.push(item, priority));
+        }
+        self.pacers.charge(count_bytes());
+        self.admitted.extend(batch.get_payloads().iter().cloned());
+    }
+
     /// Transmits the queued items that the rate allows. A tail follows after `tail_delay` unless more data does.
     pub(crate) fn flush(&mut self, now: Time, tail_delay: Duration, is_redundant: bool, mut send: impl FnMut(&[u8])) {
-        if self.queue.count_bytes() == 0 {
+        if self.queue.count_bytes() == 0 && self.admitted.is_empty() {
             return;
         }
         self.tail_delay = tail_delay;
@@ -154,7 +152,12 @@ impl LiveSender {
             self.send_copies(now, &mut send);
         }
         let start = self.next_sequence;
-        self.build_datagrams(now, &mut send);
+        let mut payloads = self.drain_queue();
+        payloads.append(&mut self.admitted);
+        payloads.sort_by_key(|payload| !payload.is_urgent);
+        for payload in payloads {
+            self.send_payload(now, payload, &mut send);
+        }
         if self.next_sequence > start {
             self.tail_at = now + tail_delay;
         }
@@ -163,37 +166,20 @@ impl LiveSender {
         self.bound_backlog(now);
     }
 
-    fn build_datagrams(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
-        let (mut batch, mut pack) = (Batch::default(), Batch::default());
-        let is_packing = self.queue.count_bytes() >= MIN_PACKED_BYTES;
+    /// Returns the payloads of the queued items for which there is credit.
+    fn drain_queue(&mut self) -> Payloads {
+        let mut builder = PayloadBuilder::new(self.queue.count_bytes(), MIN_PACKED_BYTES);
         loop {
-            let Some((item, is_urgent)) = self.pop_item() else {
-                if pack.items.is_empty() {
-                    break;
-                }
-                // Compression returns credit, which may admit further items.
-                self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
-                continue;
-            };
-            self.pacers.charge(item.len());
-            let is_packed = (is_packing || item.len() > MAX_WHOLE_ITEM_BYTES) && fits_pack(&item, 0);
-            if !is_packed {
-                self.append_item(now, &mut batch, &item, is_urgent, send);
-                continue;
+            while let Some((item, is_urgent)) = self.pop_item() {
+                self.pacers.charge(item.len());
+                self.pacers.refund(builder.push_item(&item, is_urgent));
             }
-            // A pack needs all its fragments, so its stops would wait for the repair of ordinary transactions.
-            if !fits_pack(&item, pack.items.len()) || (pack.is_urgent && !is_urgent) {
-                self.append_pack(now, &mut batch, std::mem::take(&mut pack), send);
+            // Compression returns credit, which may admit further items.
+            match builder.finish_pack() {
+                0 => return builder.finish(),
+                saved_bytes => self.pacers.refund(saved_bytes),
             }
-            pack.push(&item, is_urgent);
         }
-        self.finish_datagram(now, batch, send);
-    }
-
-    fn append_pack(&mut self, now: Time, batch: &mut Batch, pack: Batch, send: &mut impl FnMut(&[u8])) {
-        let item = pack_items(&pack.items);
-        self.pacers.refund(pack.items.len().saturating_sub(item.len()));
-        self.append_item(now, batch, &item, pack.is_urgent, send);
     }
 
     /// Takes the next item for which there is credit, and returns whether it is urgent.
@@ -205,36 +191,12 @@ impl LiveSender {
         }
     }
 
-    fn append_item(
-        &mut self,
-        now: Time,
-        batch: &mut Batch,
-        item: &[u8],
-        is_urgent: bool,
-        send: &mut impl FnMut(&[u8]),
-    ) {
-        if item.len() > MAX_WHOLE_ITEM_BYTES {
-            return split_item(item).for_each(|fragment| self.append_item(now, batch, &fragment, is_urgent, send));
-        }
-        if batch.items.len() + item.len() > MAX_WHOLE_ITEM_BYTES {
-            self.finish_datagram(now, std::mem::take(batch), send);
-        }
-        if batch.items.is_empty() {
-            let expected_bytes = item.len() + self.queue.count_bytes() * 9 / 8;
-            batch.items.reserve(expected_bytes.min(MAX_WHOLE_ITEM_BYTES) + LENGTH_PREFIX_BYTES);
-        }
-        batch.push(item, is_urgent);
-    }
-
-    fn finish_datagram(&mut self, now: Time, batch: Batch, send: &mut impl FnMut(&[u8])) {
-        if batch.items.is_empty() {
-            return;
-        }
-        send(&encode_data(now, self.next_sequence, &batch));
+    fn send_payload(&mut self, now: Time, payload: Payload, send: &mut impl FnMut(&[u8])) {
+        send(&encode_data(now, self.next_sequence, &payload));
         if self.retained.len() == MAX_RETAINED_DATAGRAMS {
             self.retained.pop_front();
         }
-        self.retained.push_back((now, batch));
+        self.retained.push_back((now, payload));
         self.next_sequence += 1;
         self.retransmit_credit = (self.retransmit_credit + usize::from(MAX_NACK_ATTEMPTS)).min(MAX_RETAINED_DATAGRAMS);
     }
@@ -293,9 +255,9 @@ impl LiveSender {
 
     fn send_copies(&mut self, now: Time, send: &mut impl FnMut(&[u8])) {
         for (sequence, index) in self.iter_retained(self.copied_end..self.next_sequence) {
-            let (_, batch @ Batch { items, .. }) = &self.retained[index];
+            let (_, payload @ Payload { items, .. }) = &self.retained[index];
             self.pacers.charge(items.len());
-            send(&encode_data(now, sequence, batch));
+            send(&encode_data(now, sequence, payload));
         }
         (self.copied_end, self.copy_at) = (self.next_sequence, NEVER);
     }
@@ -337,14 +299,14 @@ impl LiveSender {
         for range in requested.get_ranges() {
             self.pacers.refill(now);
             for (sequence, index) in self.iter_retained(range.clone()) {
-                let (_, batch @ Batch { items, is_urgent }) = &self.retained[index];
+                let (_, payload @ Payload { items, is_urgent }) = &self.retained[index];
                 let pacer = if *is_urgent { &mut self.pacers.stops } else { &mut self.pacers.ordinary };
                 if self.retransmit_credit == 0 || (has_stop_backlog && !is_urgent) || !pacer.admit_repair(items.len()) {
                     continue;
                 }
                 self.pacers.charge(items.len());
                 self.retransmit_credit -= 1;
-                send(&encode_data(now, sequence, batch));
+                send(&encode_data(now, sequence, payload));
             }
         }
         initial_credit - self.retransmit_credit
@@ -375,6 +337,6 @@ impl LiveSender {
     }
 }
 
-fn encode_data(now: Time, sequence: u64, Batch { items, is_urgent }: &Batch) -> Vec<u8> {
+fn encode_data(now: Time, sequence: u64, Payload { items, is_urgent }: &Payload) -> Vec<u8> {
     Datagram::Data { sequence, sent_at_ms: get_timestamp(now), is_urgent: *is_urgent, items }.encode()
 }

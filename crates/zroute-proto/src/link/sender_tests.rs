@@ -15,7 +15,7 @@ const RATE: usize = 100_000;
 const ITEM_BYTES: usize = 100;
 
 /// Returns the items that `datagram` completes.
-fn decode_items(reassembly: &mut Reassembly, datagram: &[u8]) -> Vec<Bytes> {
+pub(super) fn decode_items(reassembly: &mut Reassembly, datagram: &[u8]) -> Vec<Bytes> {
     let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() else { return Vec::new() };
     let split = |items: &[u8]| split_items(items).map(|item| Bytes::copy_from_slice(item.unwrap())).collect::<Vec<_>>();
     let reassemble =

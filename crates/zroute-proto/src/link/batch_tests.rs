@@ -1,0 +1,80 @@
+//! Tests of the batches that links share.
+
+use bytes::Bytes;
+
+use super::fragments::Reassembly;
+use super::sender_tests::decode_items;
+use super::{Direction, get_flush_timer};
+use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::fixture::{Fixture, RecordingNetwork, create_transaction};
+use crate::network::ConnectionId;
+use crate::timers::millis;
+use crate::wire::Congestion;
+
+const CONNECTIONS: [ConnectionId; 3] = [ConnectionId(1), ConnectionId(2), ConnectionId(3)];
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    for connection in CONNECTIONS {
+        fixture.connect_neighbor(&format!("peer-{}", connection.0), connection);
+    }
+    fixture
+}
+
+fn create_items(count: u64) -> Vec<Bytes> {
+    let Transaction { header, changes } = create_transaction(0);
+    let create_item = |index| TransactionHeader { first_version: 1 + index * index, ..header }.encode(&changes);
+    (0..count).map(create_item).collect()
+}
+
+fn batch_item(fixture: &mut Fixture, item: &[u8], is_stop: bool, source: Option<ConnectionId>) {
+    fixture.links.batch_transaction(fixture.env.now, item, is_stop, source, |_, _| true, |_, _| {});
+}
+
+/// Flushes all links, and returns the items that each has sent.
+fn flush_items(fixture: &mut Fixture) -> [Vec<Bytes>; 3] {
+    let mut network = RecordingNetwork::default();
+    fixture.env.timers.schedule(get_flush_timer(Direction::Across), fixture.env.now);
+    fixture.links.flush_live_items(&mut fixture.env, &mut network);
+    CONNECTIONS.map(|connection| {
+        let (datagrams, mut reassembly) = (network.datagrams.iter(), Reassembly::default());
+        let datagrams = datagrams.filter(|(target, _)| *target == connection);
+        datagrams.flat_map(|(_, datagram)| decode_items(&mut reassembly, datagram)).collect()
+    })
+}
+
+#[test]
+fn every_target_sends_a_batch_whole_with_its_stops_first() {
+    for item_count in [2, 2000] {
+        let (mut fixture, items) = (create_fixture(), create_items(item_count));
+        let (ordinary, stops) = items.split_at(items.len() / 2);
+        ordinary.iter().for_each(|item| batch_item(&mut fixture, item, false, None));
+        stops.iter().for_each(|item| batch_item(&mut fixture, item, true, None));
+        assert!(flush_items(&mut fixture).iter().all(|sent| *sent == [stops, ordinary].concat()));
+    }
+}
+
+#[test]
+fn batch_skips_a_link_only_if_that_has_delivered_all_of_it() {
+    let (mut fixture, items) = (create_fixture(), create_items(2));
+    for (second_source, expected_counts) in [(Some(CONNECTIONS[0]), [0, 2, 2]), (None, [2, 2, 2])] {
+        batch_item(&mut fixture, &items[0], false, Some(CONNECTIONS[0]));
+        batch_item(&mut fixture, &items[1], false, second_source);
+        assert_eq!(flush_items(&mut fixture).map(|sent| sent.len()), expected_counts);
+    }
+}
+
+#[test]
+fn congested_link_sends_the_stops_of_a_batch_at_once_and_delays_no_other_link() {
+    let (mut fixture, items) = (create_fixture(), create_items(1001));
+    let report = Congestion { bytes_per_second: 10_000, is_severe: false };
+    fixture.links.handle_congestion(&mut fixture.env, CONNECTIONS[0], report);
+    items.iter().enumerate().for_each(|(index, item)| batch_item(&mut fixture, item, index == 1000, None));
+    let [mut congested, other, _] = flush_items(&mut fixture);
+    assert!(congested[0] == items[1000] && congested.len() < 500 && other.len() == 1001, "{}", congested.len());
+    // A later batch does not overtake the backlog.
+    batch_item(&mut fixture, &items[0], false, None);
+    fixture.env.now += millis(50);
+    congested.extend(flush_items(&mut fixture)[0].iter().cloned());
+    assert!(congested.len() > 1 && items.starts_with(&congested[1..]));
+}
