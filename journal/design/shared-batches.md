@@ -3,7 +3,7 @@
 **Problem.** Each live transaction was queued on every link, and each link packed its own queue. A child's batch lacked its own transactions, so no two were equal
 and the cache of packs missed. Compression, allocation and copies took 53% of a hub with 43 links.
 
-**Decision.** None yet. The patches are in [`experiments/shared-batches`](../../experiments/shared-batches/README.md), since they are not fully tested. **No target of CPU time or bytes is met.**
+**Decision.** Links share their batches (patch 1), and those between regions are packed from one datagram on (patch 2). Patch 3 admitted a stop without reading its row.
 
 ## Design
 
