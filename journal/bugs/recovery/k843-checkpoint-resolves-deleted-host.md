@@ -16,8 +16,9 @@ So on a node that has never heard a dead owner, a domain that only its rows list
 | Every exact match is stale while any owner is unconfirmed | One dead server would fail all domains |
 | Unconfirmed rows stay out of the index | A fresh 404, or another app's wildcard, for a domain that exists |
 
-**Other readers,** by reading. Picks, startable picks, DNS and xDS endpoints skip hidden owners. `explain` gives no content of such a row, and it and `/v1/apps` name the owner in
-`missing_owners`. The row still counts there and in the metrics of stored rows, and its app can be in `list_apps` and be an xDS cluster without endpoints.
+**Other readers,** by reading. Picks, startable picks, DNS and xDS endpoints skip hidden owners. `explain` and `/v1/apps` first counted such a row, and its app
+was in `list_apps` and so an xDS cluster without endpoints. All four now omit it, and the first two name its owner in `missing_owners`. `list_apps` searches the app's trie
+for a confirmed owner, which is normally the first. The gauges and counts of stored rows still include it, since they describe the table and name no row.
 
 **Test.** `tests/faults/recovery/checkpoint_resolves_deleted_host.py`. It restores earlier copies of the checkpoints. Without those copies, kills directly after the delete showed it
-in 2 of 2 runs at about 40 writes a second, and in none of 5 with at most one other write.
+in 2 of 2 runs at about 40 writes a second, and in none of 5 with at most one other write. `restarted_node_lists_the_rows_of_a_dead_owner` and `app_with_only_unconfirmed_rows_is_not_listed` cover the listings.

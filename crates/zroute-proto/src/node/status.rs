@@ -92,6 +92,8 @@ pub struct MemberView<'a> {
     pub lag: Option<Duration>,
     /// Whether interfaces may show its rows. Otherwise a version could appear to go backward.
     pub is_readable: bool,
+    /// Whether its rows include all that this node has ever shown. Otherwise they may be deleted ones, so no answer counts them.
+    pub is_monotonic: bool,
     /// The table holds pages of a snapshot whose last reply has not arrived.
     pub is_loading: bool,
     /// Whether lookups return its running rows.
@@ -300,6 +302,7 @@ impl Node {
             dead_for: self.detector.get_dead_time(self.env.now, member.index),
             is_loading: member.replica.is_loading,
             is_readable: member.visibility.is_readable,
+            is_monotonic: member.is_monotonic,
             is_routable: member.visibility.is_routable(),
             is_last_known: member.visibility.is_last_known(),
             may_lack_rows: member.visibility.may_lack_rows,

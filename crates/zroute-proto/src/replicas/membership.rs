@@ -44,7 +44,7 @@ impl ReplicaStore {
         member.replica.history.set_live_boot_id(record.boot_id);
         member.replica.history.changes = Default::default();
         member.live_incarnation = record.incarnation;
-        self.store.table.set_owner_hosts_confirmed(index, index == env.own_index);
+        self.store.table.set_owner_confirmed(index, index == env.own_index);
         let is_restored = self.detached.attach_replica(&mut member);
         self.insert_owner(OwnerState { is_established, is_muted, announced_writer: record.last_writer, ..member });
         if is_restored {

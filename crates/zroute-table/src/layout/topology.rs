@@ -21,7 +21,7 @@ pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {
     owners.offset.next_multiple_of(NAME_SLOT_WORDS) + owners.count + owner * NAME_SLOT_WORDS
 }
 
-/// The words of an owner that readers ignore, but for [`OVERDUE_FIELD`].
+/// The words of an owner that readers ignore, but for [`OVERDUE_FIELD`] and [`UNCONFIRMED_FIELD`].
 #[derive(Clone, Copy)]
 pub(crate) enum OwnerField {
     /// Only writer formats 2 and 3 use it. Their rows below this version are of an earlier boot.
@@ -49,7 +49,7 @@ pub(crate) enum OwnerField {
 pub(crate) const OVERDUE_FIELD: OwnerField = OwnerField::LegacyCommittedMinRoutableVersion;
 pub(crate) const OVERDUE_VALUE: u64 = u64::MAX;
 
-/// From writer format 4, this field has [`UNCONFIRMED_VALUE`] while the owner's hosts are unconfirmed. No version has that value.
+/// From writer format 4, this field has [`UNCONFIRMED_VALUE`] while the owner's rows are unconfirmed. No version has that value.
 pub(crate) const UNCONFIRMED_FIELD: OwnerField = OwnerField::LegacyMinRoutableVersion;
 pub(crate) const UNCONFIRMED_VALUE: u64 = u64::MAX;
 

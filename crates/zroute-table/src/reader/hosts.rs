@@ -109,7 +109,7 @@ impl Reader {
     /// and then the longest wildcard. `host` may be a `Host` header: case, a port and a final dot are ignored.
     ///
     /// Any answer but an exact match is stale while the table may lack rows. So is one that depends on an
-    /// [unconfirmed](crate::Writer::set_owner_hosts_confirmed) row. It does not allocate.
+    /// [unconfirmed](crate::Writer::set_owner_confirmed) row. It does not allocate.
     pub fn resolve_host(&self, host: &str) -> Result<HostMatch, LookupError<HostMatch>> {
         let (mut folded, mut result) = (None, HostMatch::Unknown);
         let host = normalize_host(host, &mut folded);

@@ -197,8 +197,8 @@ impl Reader {
         attach_answer(status, stamp)
     }
 
-    /// Returns the sorted names of the apps that have a running instance, on a routable owner or not. The list is stale
-    /// while it may lack an app, as while [`Self::are_rows_missing`].
+    /// Returns the sorted names of the apps that have a running instance, on a routable owner or not, unless that is
+    /// [unconfirmed](crate::Writer::set_owner_confirmed). The list is stale while it may lack an app, as while [`Self::are_rows_missing`].
     ///
     /// It reads the whole directory, and is not atomic: an app that comes or goes meanwhile may be included or not.
     pub fn list_apps(&self) -> Result<Vec<String>, LookupError<Vec<String>>> {
@@ -218,8 +218,9 @@ impl Reader {
                 for offset in iter_slots(snapshot.directory, first_slot).take(BATCH_SLOTS) {
                     let slot = snapshot.words.acquire(offset)?;
                     if slot != EMPTY_SLOT {
-                        let record = snapshot.load_first_record(decode_slot(slot).1)?;
-                        if !record.load_state()?.is_startable() {
+                        let root = Subtree::load_root(snapshot.words, decode_slot(slot).1)?;
+                        let record = snapshot.load_first_record(root.link)?;
+                        if !record.load_state()?.is_startable() && snapshot.has_confirmed_row(root, 0)? {
                             batch.push(record.load_app()?.as_str().to_owned());
                         }
                     }

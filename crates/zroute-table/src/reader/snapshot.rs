@@ -14,10 +14,10 @@ use crate::{
         hosts::HostIndex,
         record::{Record, prefetch_record},
         topology::{
-            OVERDUE_FIELD, OVERDUE_VALUE, OwnerFilter, OwnerState, RegionEntry, get_name_slot, get_owner_fields,
-            load_name,
+            OVERDUE_FIELD, OVERDUE_VALUE, OwnerField, OwnerFilter, OwnerState, RegionEntry, UNCONFIRMED_FIELD,
+            UNCONFIRMED_VALUE, get_name_slot, get_owner_fields, load_name,
         },
-        trie::{Branch, Entry, Kind, Link, Subtree, load_list},
+        trie::{Branch, Entry, FIRST_ID_LEVEL, Kind, Link, MIXED_OWNERS, Subtree, load_list},
     },
     shared_memory::Words,
 };
@@ -241,8 +241,34 @@ impl<'a> Snapshot<'a> {
     }
 
     pub(super) fn is_overdue(&self, owner: u16) -> bool {
-        let offset = get_owner_fields(self.owners, usize::from(owner)) + OVERDUE_FIELD as usize;
-        self.words.load(offset).is_ok_and(|value| value == OVERDUE_VALUE)
+        self.has_field_value(owner, OVERDUE_FIELD, OVERDUE_VALUE)
+    }
+
+    /// Returns whether `subtree`, which is at `level`, has a row of a confirmed owner.
+    pub(super) fn has_confirmed_row(&self, subtree: Subtree, level: usize) -> ReadResult<bool> {
+        let is_confirmed = |owner| !self.has_field_value(owner, UNCONFIRMED_FIELD, UNCONFIRMED_VALUE);
+        if subtree.owner != MIXED_OWNERS {
+            return Ok(is_confirmed(subtree.owner));
+        }
+        if subtree.link.get_kind() != Kind::Branch {
+            return Ok(load_list(self.words, subtree.link)?.iter().any(|word| is_confirmed(Entry(word).get_owner())));
+        }
+        if level >= FIRST_ID_LEVEL {
+            return Err(InvalidRead);
+        }
+        self.validate()?;
+        for child in Branch::load(self.words, subtree.link, level)?.iter_children() {
+            if self.has_confirmed_row(child?.1, level + 1)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Earlier writer formats have versions in `field`, so it is false for those.
+    fn has_field_value(&self, owner: u16, field: OwnerField, expected: u64) -> bool {
+        let offset = get_owner_fields(self.owners, usize::from(owner)) + field as usize;
+        self.words.load(offset).is_ok_and(|value| value == expected)
             && self
                 .words
                 .load(header::WRITER_VERSION)

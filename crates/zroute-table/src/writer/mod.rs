@@ -200,23 +200,24 @@ impl Writer {
         }
     }
 
-    /// While `is_confirmed` is false, an answer of [`Reader::resolve_host`] that depends on a row of the owner is stale.
-    /// It is true for a new owner. A change applies at once, and costs a scan of the owner's rows if any lists a host.
-    pub fn set_owner_hosts_confirmed(&mut self, owner: OwnerIndex, is_confirmed: bool) {
-        if self.are_owner_hosts_confirmed(owner) == is_confirmed {
+    /// While `is_confirmed` is false, an answer of [`Reader::resolve_host`] that depends on a row of the owner is stale,
+    /// and [`Reader::list_apps`] ignores its rows. It is true for a new owner.
+    /// A change applies at once, and costs a scan of the owner's rows if any lists a host.
+    pub fn set_owner_confirmed(&mut self, owner: OwnerIndex, is_confirmed: bool) {
+        if self.is_owner_confirmed(owner) == is_confirmed {
             return;
         }
         let value = if is_confirmed { 0 } else { UNCONFIRMED_VALUE };
-        self.heap.memory.publish(self.get_field_offset(owner, UNCONFIRMED_FIELD), value);
         let mut changes = self.rows.set_hosts_confirmed(&self.heap, owner, is_confirmed);
-        if !changes.is_empty() {
-            self.change_answers(|writer| {
+        self.change_answers(|writer| {
+            writer.heap.memory.publish(writer.get_field_offset(owner, UNCONFIRMED_FIELD), value);
+            if !changes.is_empty() {
                 writer.hosts.apply_changes(&mut writer.heap, &mut changes, writer.host_allowance)
-            });
-        }
+            }
+        });
     }
 
-    fn are_owner_hosts_confirmed(&self, owner: OwnerIndex) -> bool {
+    fn is_owner_confirmed(&self, owner: OwnerIndex) -> bool {
         self.heap.memory.load(self.get_field_offset(owner, UNCONFIRMED_FIELD)) != UNCONFIRMED_VALUE
     }
 

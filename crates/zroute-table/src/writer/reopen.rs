@@ -111,7 +111,7 @@ impl Writer {
         writer.migrate_owner_table()?;
         for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
             // No record is adopted yet, so the host index does not change.
-            writer.rows.set_hosts_confirmed(&writer.heap, owner, writer.are_owner_hosts_confirmed(owner));
+            writer.rows.set_hosts_confirmed(&writer.heap, owner, writer.is_owner_confirmed(owner));
         }
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         topology.resume(heap);

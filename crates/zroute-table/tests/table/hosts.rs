@@ -82,21 +82,42 @@ fn answer_that_depends_on_an_unconfirmed_row_is_stale() {
     };
     writer.delete_row(owners[1], "d");
     write_hosts(&mut writer, owners[1], "e", "shop", &["added.test"]);
-    writer.set_owner_hosts_confirmed(owners[1], false);
+    writer.set_owner_confirmed(owners[1], false);
     assert_eq!(list_answers(), ["web", "stale web", "stale web", "stale (conflict)", "stale shop", "(unknown)"]);
     writer.commit();
     let expected = ["web", "stale web", "stale web", "stale (conflict)", "(unknown)", "stale shop"];
     assert_eq!(list_answers(), expected);
     let mut writer = Writer::reopen_anonymous(writer).unwrap();
     assert_eq!(list_answers(), expected);
-    writer.set_owner_hosts_confirmed(owners[1], true);
+    writer.set_owner_confirmed(owners[1], true);
     assert_eq!(list_answers(), ["web", "web", "web", "(conflict)", "(unknown)", "shop"]);
-    writer.set_owner_hosts_confirmed(owners[1], false);
+    writer.set_owner_confirmed(owners[1], false);
     writer.delete_row(owners[0], "a");
     writer.commit();
     assert_eq!(list_answers(), ["stale web", "stale web", "stale web", "stale shop", "(unknown)", "stale shop"]);
     writer.remove_owner(owners[1]);
     assert_eq!(list_answers(), ["(unknown)"; 6]);
+}
+
+#[test]
+fn app_with_only_unconfirmed_rows_is_not_listed() {
+    // The root of the app's trie is a record, a list and a branch.
+    for (owner_count, row_count) in [(1, 1), (3, 1), (40, 1), (3, 100)] {
+        let (mut writer, reader, owners) = create_anonymous_table(owner_count, owner_count.min(2));
+        for &owner in &owners {
+            (0..row_count).for_each(|index| writer.upsert_row(owner, &create_row(&format!("i{index}"), "web")));
+            writer.set_owner_confirmed(owner, false);
+        }
+        writer.commit();
+        for &owner in &owners {
+            let stamp = reader.get_table_stamp();
+            assert_eq!(reader.list_apps(), Ok(Vec::new()));
+            writer.set_owner_confirmed(owner, true);
+            assert_eq!(reader.list_apps(), Ok(vec!["web".to_owned()]));
+            assert_ne!(reader.get_table_stamp(), stamp);
+            writer.set_owner_confirmed(owner, false);
+        }
+    }
 }
 
 #[test]

@@ -64,6 +64,7 @@ pub(crate) struct RowFilter {
     pub(crate) node: Option<String>,
     pub(crate) region: Option<String>,
     pub(crate) requires_routable: bool,
+    /// Muted and masked owners match too, unless their rows may be older than ones that this node has shown.
     pub(crate) includes_unreadable: bool,
     /// An owner whose rows are last known routes counts as routable.
     pub(crate) includes_last_known: bool,
@@ -73,7 +74,9 @@ pub(crate) struct RowFilter {
 
 impl RowFilter {
     pub(super) fn matches_owner(&self, member: &MemberView<'_>) -> bool {
-        (member.is_readable || self.includes_unreadable || (member.is_last_known && self.includes_last_known))
+        (member.is_readable
+            || (self.includes_unreadable && member.is_monotonic)
+            || (member.is_last_known && self.includes_last_known))
             && self.matches_location(member)
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use zroute_client::State;
 use zroute_fleet::{Disk, Fleet, PortReservation, TableState};
+use zroute_table::{LookupError, Reader};
 
 use crate::fixture::{
     Answer, OBSERVATION_TIME, Proxy, STEP_TIMEOUT, count_listed_rows, create_row, start_fleet, wait_until, write_rows,
@@ -146,6 +147,11 @@ async fn restarted_node_lists_the_rows_of_a_dead_owner() -> Result<()> {
         Ok(())
     })
     .await?;
+    // They may include deleted ones, so no answer counts them.
+    assert_eq!(restarted.client.search_apps("", 100).await?.apps, []);
+    assert_eq!(restarted.client.explain_app("app-9", 10).await?.instance_count, 0);
+    let apps = Reader::open(&restarted.table_path)?.list_apps().or_else(LookupError::into_last_known)?;
+    assert_eq!(apps, [""; 0]);
     Ok(())
 }
 

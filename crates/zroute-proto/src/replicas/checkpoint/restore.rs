@@ -110,7 +110,7 @@ impl ReplicaStore {
         if let Entry::Vacant(entry) = self.detached.by_owner.entry(owner) {
             let region = table.add_region(&page.region).ok()?;
             let index = table.add_owner(&page.node, region).ok()?;
-            table.set_owner_hosts_confirmed(index, false);
+            table.set_owner_confirmed(index, false);
             // The member's state later takes the same space.
             let mut state = DETACHED_STATE.to_vec();
             state.resize(PADDED_OWNER_BYTES, 0);
