@@ -6,16 +6,20 @@
 
 **Cause.** A transaction reaches the log before its frame reaches `history.log`. Only the reply waits for the frame, so a kill between the two leaves rows that no frame explains.
 
-**Fix.** A start whose rows are ahead of the last frame derives one frame from two further passes over the log, with the actors and commit times.
-It is used only if its changes turn the last frame's digest into the current one. The passes have not been timed on a large log.
+**Fix.** A start whose rows are ahead of the last intact frame derives one frame from two further passes over the log, with the actors and commit times.
+It applies the entries of the changed keys to a private replica with a recorder, and requires the log to have exactly the table's dots. The frame starts at the last stored one or
+at the log's checkpoint, whichever is later, and its first digest is computed backward. So the usual comparison of neighboring frames finds any gap that remains.
+Before a compaction, the log's thread writes the pending frames itself. The passes have not been timed on a large log.
 
-**State.** The gap remains in these cases, which have no expected-failure test:
+**The first fix** computed the rows without the merge rule, and verified them forward from the last frame. It left a gap for a history without a frame or with a torn one, a removed
+owner, a key with siblings, over 100,000 rows, and a compaction.
 
-| Case | Next step |
+| Rejected | Reason |
 | --- | --- |
-| A compaction has put the changes into the log's checkpoint | Let a compaction wait for the history |
-| The history has no frame, or a torn last one | Derive from the last intact frame. The test of damaged histories expects 409 there |
-| The owner has been removed, or a changed key has siblings | Derive the standings too |
-| Over 100,000 rows or missing changes | Derive on the history's thread, so that the start is not delayed |
+| Write the frame ahead of the log | Its end digest and its earlier rows are known only when the transaction is applied |
+| Keep the pending frames in the table | They would take space from rows, and be lost with the table |
+| A compaction waits up to 100 ms for the history's thread | A starved thread leaves the gap |
 
-**Test.** `tests/faults/api/kill_during_write_prevents_revert.py`, and `start_derives_the_missing_end_of_the_history_from_the_log`.
+A gap remains if the history cannot be written, as on a nearly full disk, and the log is compacted before the kill. The storage manual states that.
+
+**Tests.** `tests/faults/api/kill_during_write_prevents_revert.py`, `kill_after_compaction_prevents_revert.py`, and `start_derives_*`. None has a removed owner.

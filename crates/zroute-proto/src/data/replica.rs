@@ -67,12 +67,6 @@ fn hash_entry(entry: RowSummary) -> u64 {
     hash_pair(entry.version, entry.checksum.into())
 }
 
-/// Returns what `row` adds to [`Replica::digest`].
-pub(crate) fn hash_row(row: &zroute_table::Row<'_>) -> u64 {
-    let (writer_id, version, checksum) = (row.writer_id, row.version, row.checksum);
-    hash_entry(RowSummary { writer_id, version, checksum, byte_count: 0 })
-}
-
 impl Replica {
     pub(crate) fn new(owner: NodeId, index: OwnerIndex) -> Self {
         let (history, siblings) = Default::default();

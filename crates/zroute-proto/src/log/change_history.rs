@@ -1,59 +1,74 @@
 //! Derives the records of the history from the log, for the transactions whose records a kill has lost.
+//!
+//! It applies the log's entries of the changed keys to a private replica, so the records are those of the merge rule.
 
 use super::LogSource;
 use super::reader::{Origin, read_log};
-use crate::data::change::{Change, ChangeIter};
-use crate::data::change_history::{append_change, append_source};
-use crate::data::label::NodeId;
-use crate::data::replica::hash_row;
-use crate::encoding::HashMap;
-use crate::identity::dots::Dot;
+use crate::data::change_history::ChangeRecorder;
+use crate::data::replica::Replica;
+use crate::data::store::Store;
+use crate::encoding::HashSet;
 
-/// Bounds the rows of the owner, and the derived changes, and so the time and memory that a start spends on them.
-pub(crate) const MAX_DERIVED_COUNT: usize = 100_000;
+/// The last changes of a node's own rows.
+#[derive(Debug)]
+pub struct DerivedRecords {
+    /// The highest version and the digest before them.
+    pub start: (u64, u64),
+    /// See [`crate::HistoryEntries`].
+    pub records: Vec<u8>,
+}
 
-/// Returns the records that lead from `start` to `end`, each a version and a digest, if the log has exactly those
-/// changes. A transaction without a commit time gets `default_time_ms`.
+/// Returns the changes above `min_version` that the log has beside its checkpoint, if there are any and they lead to
+/// `current`. `store` must have no rows, and `recorder` no records.
 pub(crate) fn derive_records(
     source: &mut dyn LogSource,
-    owner: NodeId,
-    [start, end]: [(u64, u64); 2],
-    default_time_ms: u64,
-) -> Option<Vec<u8>> {
-    // The latest change of each row that changes after `start`.
-    let (mut rows, mut change_count) = (HashMap::<String, Option<(Dot, Vec<u8>)>>::default(), 0);
-    let summary = read_log(source, &mut |_, dot, change| {
-        change_count += usize::from(dot.version > start.0);
-        if dot.version > start.0 && change_count <= MAX_DERIVED_COUNT {
-            rows.insert(change.id.to_owned(), None);
+    current: &Replica,
+    min_version: u64,
+    (mut store, recorder): (Store, ChangeRecorder),
+) -> Option<DerivedRecords> {
+    let mut changed_ids = HashSet::<Box<str>>::default();
+    let summary = read_log(source, &mut |origin, dot, change| {
+        if matches!(origin, Origin::Transaction(_)) && dot.version > min_version {
+            changed_ids.insert(change.id.into());
         }
     })
     .ok()?;
-    // A checkpoint has only the results of its changes.
-    if summary.checkpoint_version? > start.0 || change_count > MAX_DERIVED_COUNT {
+    let (start_version, snapshot) = (min_version.max(summary.checkpoint_version?), summary.checkpoint?.snapshot);
+    let (index, mut replica) = (current.index, Replica::new(current.owner, current.index));
+    replica.history.set_live_boot_id(current.history.get_live_boot_id());
+    current.history.get_removal().inspect(|removal| replica.history.join_removal(removal));
+    // The table can have changes that the log lacks.
+    if changed_ids.is_empty() || snapshot.seen != *current.get_seen() || !replica.prepare_entries(&snapshot) {
         return None;
     }
-    let (mut records, (mut version, mut digest)) = (Vec::new(), start);
+    let default_time_ms = recorder.get_time_ms();
+    let (mut recorder, mut digest_change, mut is_complete) = (Some(Box::new(recorder)), 0u64, true);
     read_log(source, &mut |origin, dot, change| {
-        let Some(latest) = rows.get_mut(change.id) else { return };
-        if let Origin::Transaction(header) = origin
-            && dot.version > start.0
-        {
-            let convert = |dot, change| Change::to_row(change, owner, dot, zroute_table::Standing::Current);
-            let before = latest.as_ref().and_then(|(dot, encoded)| convert(*dot, ChangeIter(encoded).next()?));
-            let after = convert(dot, change);
-            let [old_hash, new_hash] = [before, after].map(|row| row.as_ref().map_or(0, hash_row));
-            (version, digest) = (dot.version, digest.wrapping_sub(old_hash).wrapping_add(new_hash));
-            if before.is_some() || after.is_some() {
-                let time_ms = if header.commit_time_ms == 0 { default_time_ms } else { header.commit_time_ms };
-                append_source(&mut records, time_ms, owner, header.actor.as_ref());
-                append_change(&mut records, change.id, (before.as_ref(), after.as_ref()), dot.version);
-            }
+        if !changed_ids.contains(change.id) {
+            return;
         }
-        let mut encoded = Vec::new();
-        change.encode(&mut encoded);
-        *latest = Some((dot, encoded));
+        if let Origin::Transaction(header) = origin
+            && dot.version > start_version
+        {
+            std::mem::swap(&mut recorder, &mut store.recorder);
+            let recorder = store.recorder.as_mut().expect("each change returns the recorder");
+            if dot.version == header.get_dots().start.max(start_version + 1) {
+                recorder.set_time_ms(if header.commit_time_ms == 0 { default_time_ms } else { header.commit_time_ms });
+                recorder.begin_transaction(index, header.owner, header.actor.as_ref(), 0);
+            }
+            recorder.set_version(dot.version);
+        }
+        let previous_digest = replica.digest;
+        is_complete = is_complete && store.reserve_change(&change).is_ok();
+        if is_complete {
+            replica.apply_change(&mut store, dot, change);
+        }
+        if store.recorder.is_some() {
+            recorder = store.recorder.take();
+            digest_change = digest_change.wrapping_add(replica.digest.wrapping_sub(previous_digest));
+        }
     })
     .ok()?;
-    ((version, digest) == end).then_some(records)
+    let records = recorder?.take_own_records().filter(|_| is_complete)?;
+    Some(DerivedRecords { start: (start_version, current.digest.wrapping_sub(digest_change)), records })
 }

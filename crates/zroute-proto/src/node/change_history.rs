@@ -3,8 +3,10 @@
 use super::Node;
 use crate::data::change_history::ChangeRecorder;
 use crate::data::label::NodeId;
+use crate::data::store::Store;
 use crate::log::LogSource;
-use crate::log::change_history::{MAX_DERIVED_COUNT, derive_records};
+use crate::log::change_history::{DerivedRecords, derive_records};
+use crate::replicas::create_private_table;
 
 impl Node {
     /// Starts to record changes: up to `own_bytes` of this node's until they are taken, and `other_bytes` of the others'.
@@ -26,15 +28,19 @@ impl Node {
         self.replicas[self.env.own_index].replica.get_version_and_digest()
     }
 
-    /// Returns the records of this node's changes since `start`, an earlier [`Self::get_own_version_and_digest`], if `log`
-    /// has all of them.
-    pub fn derive_own_records(&self, mut log: impl LogSource, start: (u64, u64)) -> Option<Vec<u8>> {
-        let (env, end) = (&self.env, self.get_own_version_and_digest());
-        // The log does not say which rows a removal has hidden.
-        let is_derivable = start.0 < end.0
-            && self.replicas[env.own_index].replica.history.get_removal().is_none()
-            && self.replicas.get_own_table(env).get_row_count(env.own_index) <= MAX_DERIVED_COUNT;
-        is_derivable.then(|| derive_records(&mut log, env.id, [start, end], env.get_unix_time_ms()))?
+    /// Returns up to `max_bytes` of records of this node's last changes above `min_version`, as far as `log` has them.
+    pub fn derive_own_records(
+        &self,
+        mut log: impl LogSource,
+        min_version: u64,
+        max_bytes: usize,
+    ) -> Option<DerivedRecords> {
+        let (env, replica) = (&self.env, &self.replicas[self.env.own_index].replica);
+        if min_version >= replica.get_version_and_digest().0 {
+            return None;
+        }
+        let recorder = ChangeRecorder::new(env.own_index, [max_bytes, 0], env.get_unix_time_ms(), false);
+        derive_records(&mut log, replica, min_version, (Store::new(create_private_table(env).ok()?), recorder))
     }
 
     /// Iterates over the id, name and region of each member of the link map, also if it is removed or purged.

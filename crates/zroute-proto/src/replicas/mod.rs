@@ -41,7 +41,7 @@ pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
 use self::checkpoint::{DetachedReplicas, Recorder, ShownDots};
 pub(crate) use self::live_boot::BootEvidence;
-pub(crate) use self::overflow::ChangeSource;
+pub(crate) use self::overflow::{ChangeSource, create_private_table};
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
 pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::RestoredMember;

@@ -30,7 +30,8 @@ pub(crate) enum ChangeSource {
     Recovery,
 }
 
-fn create_private_table(env: &Environment) -> Result<Writer, Box<dyn std::error::Error>> {
+/// Returns a table in private memory whose only owner is this node.
+pub(crate) fn create_private_table(env: &Environment) -> Result<Writer, Box<dyn std::error::Error>> {
     let mut table = Writer::create_anonymous()?;
     let region = table.add_region(&env.config.region)?;
     assert_eq!(table.add_owner(&env.config.node, region)?, env.own_index, "this node is the first owner of a table");

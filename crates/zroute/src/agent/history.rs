@@ -49,8 +49,10 @@ pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node
     node.enable_history(disk_bytes / 2, memory_bytes);
     let history = OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms());
     // A transaction reaches the log before the history, so a kill can separate them.
-    history.restore_last_records(|RowState { version, digest }| {
-        node.derive_own_records(File::open(directory.get_file_path(LOG_FILE)).ok()?, (version, digest))
+    history.restore_last_records(|stored_version| {
+        let log = File::open(directory.get_file_path(LOG_FILE)).ok()?;
+        let derived = node.derive_own_records(log, stored_version, disk_bytes / 2)?;
+        Some((RowState { version: derived.start.0, digest: derived.start.1 }, derived.records))
     });
     history
 }

@@ -31,6 +31,8 @@ pub(super) fn run_log_thread(
         let timer = agent.metrics.log_write_duration.start_timer();
         wait_during_stall(stall_path.as_deref());
         let result = if replace {
+            // A start can no longer derive these frames from the new file. Their failure fails no write.
+            let _ = agent.own_history.write_pending_frames();
             agent.directory.restore_if_deleted().and_then(|()| log_file.replace_content(&pieces, is_first, is_last))
         } else {
             log_file.append_content(&pieces)

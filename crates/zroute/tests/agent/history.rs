@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
-use zroute_client::{Change, HistoryFilter, HistoryLine, InstanceFilter, Revert, Route, Row, State};
+use zroute_client::{Change, HistoryFilter, HistoryLine, InstanceFilter, Revert, Route, Row, State, Verdict};
 use zroute_fleet::TableState;
 
 use crate::harness::{TIMEOUT, TestAgent, create_row, create_stopped_row, create_upserts, get_refusal, wait_until};
@@ -48,6 +49,32 @@ async fn assert_short_history(agent: &TestAgent, revert: Revert) {
     let version = agent.client.get_status().await.unwrap().version;
     assert_eq!(get_refusal(agent.client.revert_rows(&revert).await), (409, "history_too_short".to_owned()));
     assert_eq!(agent.client.get_status().await.unwrap().version, version);
+}
+
+/// Restarts `agent`, and waits until its log has only the results of the changes so far.
+async fn compact_log(agent: TestAgent) -> TestAgent {
+    let path = agent.get_path("data/rows.log");
+    let previous_log = fs::File::open(&path).unwrap();
+    let agent = agent.restart(Signal::KILL).await;
+    wait_until("the log is replaced", async || previous_log.metadata().unwrap().nlink() == 0).await;
+    agent
+}
+
+/// Commits `changes`, and restarts `agent` as if a kill had torn their frame. Asserts that a revert undoes them.
+async fn assert_torn_frame_is_derived(mut agent: TestAgent, changes: &[Change]) {
+    let (version, rows) = (agent.client.get_status().await.unwrap().version, list_rows(&agent).await);
+    agent.client.clone().with_actor(Some("deploy")).commit_transaction(changes).await.unwrap();
+    let expected = list_history(&agent, json!({"actor": "deploy"})).await;
+    let path = agent.get_path("data/history.log");
+    let has_frame = async || fs::read(&path).unwrap_or_default().windows(6).any(|bytes| bytes == b"deploy");
+    wait_until("the frame is written", has_frame).await;
+    agent.stop(Signal::KILL).await;
+    let content = fs::read(&path).unwrap();
+    fs::write(&path, &content[..content.len() - 1]).unwrap();
+    let agent = agent.start().await;
+    assert_eq!(list_history(&agent, json!({"actor": "deploy"})).await, expected);
+    agent.client.revert_rows(&create_revert(version)).await.unwrap();
+    assert!(list_rows(&agent).await == rows, "the revert has not restored the rows");
 }
 
 #[tokio::test]
@@ -164,6 +191,39 @@ async fn start_derives_the_missing_end_of_the_history_from_the_log() {
 }
 
 #[tokio::test]
+async fn start_derives_the_first_frame() {
+    assert_torn_frame_is_derived(TestAgent::start_single().await, &create_upserts(3, "web", 1)).await;
+}
+
+#[tokio::test]
+async fn start_derives_the_frame_of_a_large_owner() {
+    let agent = TestAgent::start_single().await;
+    agent.client.commit_transaction(&create_upserts(100_001, "web", 1)).await.unwrap();
+    assert_torn_frame_is_derived(compact_log(agent).await, &create_upserts(2000, "web", 2)).await;
+}
+
+#[tokio::test]
+async fn start_derives_the_write_that_ends_a_conflict() {
+    let mut agent = TestAgent::start_single().await;
+    let mut peer = agent.start_peer("nrt-2").await;
+    agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    wait_for_fleet(&agent).await;
+    peer.stop(Signal::KILL).await;
+    agent.stop(Signal::KILL).await;
+    fs::remove_dir_all(agent.get_path("data")).unwrap();
+    fs::remove_file(&agent.status.table_path).unwrap();
+    let agent = agent.start().await;
+    agent.client.put_instance(&create_stopped_row("a", "web")).await.unwrap();
+    let _peer = peer.start().await;
+    let has_conflict = async || {
+        let explanation = agent.client.explain_instance("a").await.unwrap();
+        explanation.instances.iter().any(|instance| instance.verdict == Verdict::Conflict)
+    };
+    wait_until("the row is a conflict", has_conflict).await;
+    assert_torn_frame_is_derived(compact_log(agent).await, &[Change::Upsert(create_row("a", "db"))]).await;
+}
+
+#[tokio::test]
 async fn revert_restores_the_rows_of_every_version() {
     let (agent, mut states) = (TestAgent::start_single().await, Vec::new());
     for step in 0..40_usize {
@@ -222,6 +282,7 @@ async fn revert_crosses_no_damaged_lost_or_recovered_part_of_the_history() {
         let deploy = agent.client.clone().with_actor(Some(damage));
         let lost_version = deploy.put_instance(&create_row(damage, "web")).await.unwrap();
         wait_for_fleet(&agent).await;
+        agent = compact_log(agent).await;
         agent.stop(Signal::KILL).await;
         let path = agent.get_path("data/history.log");
         let mut content = fs::read(&path).unwrap();
@@ -253,8 +314,9 @@ async fn revert_crosses_no_damaged_lost_or_recovered_part_of_the_history() {
 
 #[tokio::test]
 async fn revert_by_actor_ignores_only_a_gap_that_is_older_than_since_seconds() {
-    let mut agent = TestAgent::start_single().await;
+    let agent = TestAgent::start_single().await;
     agent.client.put_instance(&create_row("a", "web")).await.unwrap();
+    let mut agent = compact_log(agent).await;
     agent.stop(Signal::KILL).await;
     fs::remove_file(agent.get_path("data/history.log")).unwrap();
     let agent = agent.start().await;

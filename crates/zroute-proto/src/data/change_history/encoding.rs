@@ -86,7 +86,7 @@ pub(super) fn append_gap(output: &mut Vec<u8>, time_ms: u64, owner: Option<NodeI
 }
 
 #[inline]
-pub(crate) fn append_source(output: &mut Vec<u8>, time_ms: u64, owner: NodeId, actor: Option<&Actor>) {
+pub(super) fn append_source(output: &mut Vec<u8>, time_ms: u64, owner: NodeId, actor: Option<&Actor>) {
     append_stamp(output, SOURCE_TAG, time_ms, owner, actor.map_or(0, |actor| actor.as_bytes().len()));
     actor.inspect(|actor| output.extend_from_slice(actor.as_bytes()));
 }
@@ -107,7 +107,7 @@ pub(super) fn estimate_change_bytes(id: &str, before: Option<&Row<'_>>, after: O
 
 /// `delete_version` is used without `after`, and is 0 if it is unknown.
 #[inline]
-pub(crate) fn append_change(
+pub(super) fn append_change(
     output: &mut Vec<u8>,
     id: &str,
     (before, after): (Option<&Row<'_>>, Option<&Row<'_>>),

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use zroute_table::{OwnerIndex, Row, Standing, Writer};
 
 pub use self::encoding::{HistoryChange, HistoryEntries, HistoryEntry};
-pub(crate) use self::encoding::{append_change, append_source};
-use self::encoding::{append_gap, estimate_change_bytes};
+use self::encoding::{append_change, append_gap, estimate_change_bytes};
 use self::ring::Ring;
 use super::actor::Actor;
 use super::label::NodeId;

@@ -51,6 +51,15 @@ impl State {
     }
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FileState {
+    /// The current file may have a torn tail.
+    #[default]
+    Unchecked,
+    Writable,
+    Failing,
+}
+
 fn count_frame_bytes(frame: &Frame) -> usize {
     size_of::<Frame>() + frame.records.len()
 }
@@ -61,6 +70,8 @@ pub(crate) struct OwnHistory {
     max_segment_bytes: usize,
     /// It is never held during a system call.
     state: Mutex<State>,
+    /// It is held while a frame is written.
+    file_state: Mutex<FileState>,
     has_pending_frames: Condvar,
     /// The number of frames whose write has been attempted.
     attempted_count: watch::Sender<u64>,
@@ -93,23 +104,20 @@ impl OwnHistory {
             Some((Arc::new(file), length))
         });
         let state = Mutex::new(State { segments, current: (current, time_ms), ..State::default() });
-        let (has_pending_frames, attempted_count) = Default::default();
-        Self { paths, max_segment_bytes: max_bytes / 2, state, has_pending_frames, attempted_count }
+        let (file_state, has_pending_frames, attempted_count) = Default::default();
+        Self { paths, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames, attempted_count }
     }
 
-    /// Adds the records that `derive_records` returns for the changes between the stored frames and the current rows.
-    /// It must precede [`Self::push_records`].
-    pub(super) fn restore_last_records(&self, derive_records: impl FnOnce(RowState) -> Option<Vec<u8>>) {
+    /// Adds the records that lead to the current rows. `derive_records` gets the version of the last intact frame, and
+    /// returns the later records with the state before them. It must precede [`Self::push_records`].
+    pub(super) fn restore_last_records(&self, derive_records: impl FnOnce(u64) -> Option<(RowState, Vec<u8>)>) {
         let (segments, (end, time_ms)) = {
             let state = self.lock_state();
             (state.segments.clone(), state.current)
         };
-        let Some((file, length)) = segments.iter().flatten().rfind(|(_, length)| *length > 0) else { return };
-        let mut reader = FrameReader::new(file, *length);
-        if let Some(start) = reader.by_ref().last().map(|frame| frame.end)
-            && reader.offset == *length
-            && let Some(records) = derive_records(start)
-        {
+        let last_frame =
+            segments.iter().flatten().rev().find_map(|(file, length)| FrameReader::new(file, *length).last());
+        if let Some((start, records)) = derive_records(last_frame.map_or(0, |frame| frame.end.version)) {
             self.lock_state().current.0 = start;
             self.push_records(records, end, time_ms);
         }
@@ -159,11 +167,27 @@ impl OwnHistory {
 
     /// Writes the pending frames for as long as the process runs.
     pub(super) fn run_writer(&self) -> ! {
-        self.discard_torn_tail();
-        let mut has_failed = false;
         loop {
-            let state = self.has_pending_frames.wait_while(self.lock_state(), |state| state.pending.is_empty());
-            let state = state.unwrap_or_else(PoisonError::into_inner);
+            if self.write_pending_frames().is_err() {
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            drop(self.has_pending_frames.wait_while(self.lock_state(), |state| state.pending.is_empty()));
+        }
+    }
+
+    /// Writes the frames so far, up to the first error.
+    pub(super) fn write_pending_frames(&self) -> io::Result<()> {
+        let end_count = self.lock_state().get_pushed_count();
+        loop {
+            let mut file_state = self.file_state.lock().unwrap_or_else(PoisonError::into_inner);
+            if *file_state == FileState::Unchecked {
+                self.discard_torn_tail();
+                *file_state = FileState::Writable;
+            }
+            let state = self.lock_state();
+            if state.removed_count >= end_count {
+                return Ok(());
+            }
             let (frame, count) = (state.pending[0].clone(), state.removed_count + 1);
             drop(state);
             let result = self.append_frame(&frame);
@@ -178,13 +202,11 @@ impl OwnHistory {
             let attempted_count = if result.is_ok() { count } else { state.get_pushed_count() };
             drop(state);
             self.attempted_count.send_replace(attempted_count);
-            let had_failed = std::mem::replace(&mut has_failed, result.is_err());
-            if let Err(error) = result {
-                if !had_failed {
-                    tracing::warn!(%error, "cannot write the history, so a restart would leave a gap in it");
-                }
-                std::thread::sleep(RETRY_INTERVAL);
+            if let (Err(error), FileState::Writable) = (&result, *file_state) {
+                tracing::warn!(%error, "cannot write the history, so a restart would leave a gap in it");
             }
+            *file_state = if result.is_ok() { FileState::Writable } else { FileState::Failing };
+            result?;
         }
     }
 
