@@ -3,18 +3,23 @@
 //! A checkpoint is a few files of frames, which are read oldest first. Each record is an input of the merge rule, so any
 //! prefix or subsequence of the records gives replicas that a lagging node could have.
 //!
-//! A frame is its length (4 bytes), a header, a block of records, a block of their changes, and a checksum.
+//! A frame is its length (4 bytes), a header, a block of records, a block of their changes, the large transactions as their
+//! owners have sealed them, and a checksum.
 
 use std::io::Read;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::change::validate_changes;
 use crate::data::compression::{BlockWriter, append_block, read_block};
 use crate::data::label::{NodeId, is_label};
+use crate::data::rope::Rope;
 use crate::data::snapshot::Snapshot;
-use crate::encoding::{append_checksum, decode, encode_into, to_bytes, verify_checksum};
+use crate::data::stream::{ChangeStream, PrefixValidation, Validation};
+use crate::data::transaction::TransactionHeader;
+use crate::encoding::{decode, encode_into, to_bytes, verify_checksum};
 use crate::identity::dots::{Dot, DotRange, DotSet};
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
@@ -23,6 +28,7 @@ use crate::rejection::{InputError, RejectionReason, contain_panic};
 const FORMAT_VERSION: u8 = 1;
 /// It exceeds the recorder's buffer, one page, and the largest sets and history of a replica.
 const MAX_FRAME_BYTES: usize = 64 << 20;
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// The most files that a driver keeps. Beyond it, it deletes the second oldest, since the oldest is the complete one.
 pub const MAX_FILE_COUNT: usize = 4;
@@ -65,6 +71,8 @@ pub(crate) enum Record {
     },
     Page(Box<RowPage>),
     Shutdown(ShutdownRecord),
+    /// The frame's next large transaction, which decoding attaches.
+    LargeTransaction(#[serde(skip)] Option<Box<(TransactionHeader, ChangeStream)>>),
 }
 
 impl Record {
@@ -74,8 +82,12 @@ impl Record {
         Self::Transaction { owner, first_dot, change_count, changes: Bytes::new() }
     }
 
-    /// Gives a decoded record its `encoded` changes, and validates both.
-    fn attach_changes(&mut self, encoded: Bytes) -> Result<(), InputError> {
+    /// Gives a decoded record its `encoded` changes or the next of `large_transactions`, and validates both.
+    fn attach_changes(
+        &mut self,
+        encoded: Bytes,
+        large_transactions: &mut impl Iterator<Item = Bytes>,
+    ) -> Result<(), InputError> {
         let is_valid = match self {
             Self::Transaction { first_dot, change_count, changes, .. } => {
                 *changes = encoded;
@@ -89,6 +101,14 @@ impl Record {
                 is_label(&page.node) && is_label(&page.region) && NodeId::from_name(&page.node) == page.snapshot.owner
             }
             Self::Shutdown(_) => true,
+            Self::LargeTransaction(transaction) => {
+                let sealed = large_transactions.next().unwrap_or_default();
+                let mut validation = Validation::new(sealed.into(), PrefixValidation::default())?;
+                while transaction.is_none() {
+                    *transaction = validation.advance()?.map(|changes| Box::new((validation.header, changes)));
+                }
+                true
+            }
         };
         is_valid.then_some(()).ok_or_else(|| RejectionReason::Malformed.with_detail("a record has an invalid field"))
     }
@@ -100,6 +120,7 @@ pub(crate) struct FrameBuilder {
     /// Each record with the length of its changes.
     records: Vec<u8>,
     changes: Vec<u8>,
+    large_transactions: Vec<Rope>,
 }
 
 impl FrameBuilder {
@@ -111,8 +132,13 @@ impl FrameBuilder {
         self.count_bytes() - previous_bytes
     }
 
+    pub(crate) fn push_large_transaction(&mut self, sealed: &Rope) {
+        self.push_record(&Record::LargeTransaction(None), &[]);
+        self.large_transactions.push(sealed.clone());
+    }
+
     pub(crate) fn count_bytes(&self) -> usize {
-        self.records.len() + self.changes.len()
+        self.records.len() + self.changes.len() + self.large_transactions.iter().map(Rope::len).sum::<usize>()
     }
 }
 
@@ -132,9 +158,19 @@ impl CheckpointWrite {
     pub fn encode(&self) -> Vec<u8> {
         let records = append_block(Vec::new(), &self.frame.records);
         let changes = BlockWriter::default().append_block(Vec::new(), self.frame.changes.as_slice());
-        let content = (self.author, to_bytes(&records), to_bytes(&changes));
-        let payload = append_checksum(encode_into(vec![FORMAT_VERSION], &content));
-        [(payload.len() as u32).to_le_bytes().as_slice(), &payload].concat()
+        let large_transactions = &self.frame.large_transactions;
+        let mut frame = Vec::with_capacity(self.frame.count_bytes());
+        frame.extend([0; LENGTH_BYTES]);
+        let content = (FORMAT_VERSION, self.author, to_bytes(&records), to_bytes(&changes), large_transactions.len());
+        frame = encode_into(frame, &content);
+        for sealed in large_transactions {
+            frame = encode_into(frame, &sealed.len());
+            sealed.iter_pieces().for_each(|piece| frame.extend_from_slice(piece));
+        }
+        frame.extend(xxh3_64(&frame[LENGTH_BYTES..]).to_le_bytes());
+        let length = (frame.len() - LENGTH_BYTES) as u32;
+        frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        frame
     }
 }
 
@@ -153,14 +189,15 @@ impl Frame {
         let Some((&FORMAT_VERSION, content)) = verify_checksum(payload)?.split_first() else {
             return Err(RejectionReason::Malformed.with_detail("a frame has another format version"));
         };
-        let (author, records, changes): (Author, &[u8], &[u8]) = decode(content)?;
+        let (author, records, changes, large_transactions): (Author, &[u8], &[u8], Vec<&[u8]>) = decode(content)?;
+        let mut large_transactions = large_transactions.into_iter().map(|sealed| payload.slice_ref(sealed));
         let encoded_records = read_block(&payload.slice_ref(records), MAX_FRAME_BYTES)?;
         let mut changes = read_block(&payload.slice_ref(changes), MAX_FRAME_BYTES)?;
         let (mut rest, mut records) = (&encoded_records[..], Vec::new());
         while !rest.is_empty() {
             let (mut record, length): (Record, usize);
             ((record, length), rest) = postcard::take_from_bytes(rest)?;
-            record.attach_changes(changes.split_to(length.min(changes.len())))?;
+            record.attach_changes(changes.split_to(length.min(changes.len())), &mut large_transactions)?;
             records.push(record);
         }
         Ok(Self { author: Some(author), records })
@@ -169,7 +206,7 @@ impl Frame {
 
 /// Returns the next payload of `file`, unless the file has ended, is torn or cannot be read.
 fn read_payload(file: &mut impl Read) -> Option<Bytes> {
-    let mut length = [0; 4];
+    let mut length = [0; LENGTH_BYTES];
     file.read_exact(&mut length).ok()?;
     let length = Some(u32::from_le_bytes(length) as usize).filter(|length| (1..=MAX_FRAME_BYTES).contains(length))?;
     let mut payload = vec![0; length];

@@ -189,9 +189,13 @@ impl ChangeStream {
         }
     }
 
-    /// Returns the length of the compressed bytes that it holds.
+    /// Returns the bytes that it decompresses. For another owner's transaction, that is all of its encoding.
+    pub(crate) fn get_compressed_bytes(&self) -> Option<&Rope> {
+        if let Self::Compressed(changes) = self { Some(&changes.encoded) } else { None }
+    }
+
     pub(crate) fn count_compressed_bytes(&self) -> usize {
-        if let Self::Compressed(changes) = self { changes.encoded.len() } else { 0 }
+        self.get_compressed_bytes().map_or(0, Rope::len)
     }
 
     /// Returns whole changes, of which there are at least [`MAX_ATOMIC_CHANGES`] unless fewer remain.

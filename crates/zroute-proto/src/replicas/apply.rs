@@ -39,7 +39,7 @@ pub(super) struct StagedTransaction {
     /// The changes that remain, and the version of the first.
     pub(super) changes: ChangeStream,
     pub(super) next_version: u64,
-    staged_bytes: usize,
+    pub(super) staged_bytes: usize,
     /// A slice has found no space, so the owner is masked and the transaction's stops have taken effect.
     is_deferred: bool,
 }
@@ -217,6 +217,7 @@ impl ReplicaStore {
                 return true;
             }
             if is_large {
+                self.record_large_transaction(env, &staged);
                 self.sliced_owners.remove(&staged.index);
                 self.members[staged.index].is_sliced = false;
             }

@@ -104,6 +104,25 @@ fn large_transaction_and_fetched_rows_are_saved() -> TestResult {
 }
 
 #[test]
+fn large_transaction_is_saved_with_its_last_slice() -> TestResult {
+    // A copy of the rows in such pages takes seconds, and so does the owner's recovery, during which it is masked.
+    let configure = |options: &mut FleetOptions| {
+        use_small_pages(options);
+        options.forbids_masking = false;
+    };
+    run_configured_scenario(REGIONS, 2, configure, |simulation| {
+        let keys = Vec::from_iter(0..2500);
+        let changes = Vec::from_iter(keys.iter().map(|&key| (key, Some(State::Running))));
+        simulation.commit_write(OWNER, ClientWrite::Changes(changes))?;
+        simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(OWNER, &keys))?;
+        simulation.run_for(seconds(0.02))?;
+        lose_all_tables(simulation, DiskState::Empty)?;
+        assert_rows(simulation, OWNER, [&keys, &[], &[]]);
+        Ok(())
+    })
+}
+
+#[test]
 fn disk_fault_delays_no_route_and_the_checkpoint_catches_up_afterwards() -> TestResult {
     [DiskMode::Stalled, DiskMode::Failing, DiskMode::Full].into_iter().try_for_each(|mode| {
         run_scenario(REGIONS, |simulation| {

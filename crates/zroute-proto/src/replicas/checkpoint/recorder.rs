@@ -1,6 +1,6 @@
 //! What goes into the checkpoint, and when.
 //!
-//! A small transaction is appended as it is applied. After any other change, and while the buffer is full, the owner is
+//! A transaction is appended once it is applied, a large one still compressed. After any other change, and while the buffer is full, the owner is
 //! queued, and a page with its unsaved rows follows. Each file begins with a **rewrite** of all owners beside those records,
 //! at whose end the earlier files are obsolete.
 
@@ -14,11 +14,13 @@ use crate::checkpoint::{CheckpointWrite, Frame, FrameBuilder, Record, RowPage};
 use crate::data::label::NodeId;
 use crate::data::page::PageReply;
 use crate::data::replica::Replica;
+use crate::data::rope::Rope;
 use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::identity::dots::{DotRange, DotSet};
 use crate::rate_limiter::{Rate, RateLimiter};
+use crate::replicas::apply::StagedTransaction;
 use crate::replicas::{OwnerState, ReplicaStore};
 use crate::timers::{NEVER, Time, Timer, millis};
 
@@ -138,6 +140,21 @@ impl Recorder {
         match self.owners.get_mut(&member.index).filter(|owner| owner.saved.get_writer_end(dots.writer) > 0) {
             Some(owner) => owner.saved.insert(dots),
             None => self.queue_owner(member),
+        }
+    }
+
+    /// Appends a transaction whose slices have queued its owner, so that the owner's copy finds its dots saved.
+    fn record_large_transaction(&mut self, env: &mut Environment, staged: &StagedTransaction, sealed: &Rope) {
+        let dots = staged.header.get_dots();
+        if self.frame.count_bytes().max(sealed.len()) < MAX_BUFFERED_BYTES
+            && !matches!(self.disk, DiskState::Failed(_))
+            && let Some(owner) = self.owners.get_mut(&staged.index)
+            && owner.saved.get_writer_end(dots.writer) > 0
+        {
+            owner.saved.insert(dots);
+            self.frame.push_large_transaction(sealed);
+            self.file.changed_bytes += staged.staged_bytes;
+            env.timers.schedule(Timer::Checkpoint, env.now);
         }
     }
 
@@ -281,6 +298,14 @@ impl ReplicaStore {
             Some(recorder) if is_whole => recorder.record_transaction(env, &self.members[index], dots, changes),
             Some(recorder) => recorder.queue_owner(&self.members[index]),
             None => {}
+        }
+    }
+
+    /// Records a transaction whose last slice has been applied.
+    pub(in crate::replicas) fn record_large_transaction(&mut self, env: &mut Environment, staged: &StagedTransaction) {
+        let recorder = self.checkpoint.as_mut().filter(|_| staged.index != env.own_index);
+        if let Some((recorder, sealed)) = recorder.zip(staged.changes.get_compressed_bytes()) {
+            recorder.record_large_transaction(env, staged, sealed);
         }
     }
 

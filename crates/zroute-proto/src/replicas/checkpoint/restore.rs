@@ -11,6 +11,7 @@ use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
+use crate::data::stream::ChangeStream;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::identity::dots::{DotRange, DotSet};
@@ -38,7 +39,12 @@ impl ReplicaStore {
                 match record {
                     Record::Transaction { owner, first_dot, change_count, changes } => {
                         let versions = first_dot.version..first_dot.version + u64::from(change_count);
+                        let changes = ChangeStream::Decompressed(changes);
                         self.restore_transaction(env, owner, first_dot.writer.get_dots(versions), &changes);
+                    }
+                    Record::LargeTransaction(transaction) => {
+                        let Some((header, changes)) = transaction.as_deref() else { continue };
+                        self.restore_transaction(env, header.owner, header.get_dots(), changes);
                     }
                     Record::Page(page) if !member_ids.contains(&page.snapshot.owner) => {
                         self.restore_page(env, *page, &mut pages);
@@ -71,20 +77,29 @@ impl ReplicaStore {
         self.store.table.reserve(added.row_count, added.byte_count).ok()
     }
 
-    fn restore_transaction(&mut self, env: &Environment, owner: NodeId, dots: DotRange, changes: &[u8]) -> Option<()> {
+    fn restore_transaction(
+        &mut self,
+        env: &Environment,
+        owner: NodeId,
+        dots: DotRange,
+        changes: &ChangeStream,
+    ) -> Option<()> {
         let replica = &self.detached.by_owner.get(&owner)?.replica;
         let is_admitted = replica.history.knows_writer(dots)
             && !replica.get_seen().contains_range(dots)
             && replica.get_seen().count_ranges() < MAX_VERSION_RANGES - 1
             && replica.count_extra_entries() < MAX_REPLICA_TOMBSTONES;
         is_admitted.then_some(())?;
-        let byte_count = changes.len() + replica.siblings.count_bytes();
+        let byte_count = changes.count_bytes() + replica.siblings.count_bytes();
         self.reserve_restored_rows(env, Usage { row_count: (dots.end - dots.start) as usize, byte_count })?;
         let (replica, dot_set) = (&mut self.detached.by_owner.get_mut(&owner)?.replica, DotSet::from(dots));
         replica.history.expect_dots(&dot_set);
-        dots.iter()
-            .zip(ChangeIter(changes))
-            .for_each(|(dot, change)| replica.apply_change(&mut self.store, dot, change));
+        let mut remaining_dots = dots.iter();
+        changes.visit_slices(|slice| {
+            for (change, dot) in ChangeIter(slice).zip(&mut remaining_dots) {
+                replica.apply_change(&mut self.store, dot, change);
+            }
+        });
         replica.history.record_dots(&dot_set);
         Some(())
     }
