@@ -143,7 +143,8 @@ impl Driver {
                 self.run_queries(&mut queues)? || !queues.commands.is_empty() || self.has_pending_pages();
             let deadline =
                 deadline.min(self.next_renewal_time + RENEWAL_SLACK).min(self.stop_time.unwrap_or(Time::MAX));
-            self.poll_transport(if has_more_work { Duration::ZERO } else { deadline.saturating_sub(self.get_time()) })?;
+            let timeout = self.agent.own_history.send_overdue_replies().min(deadline.saturating_sub(self.get_time()));
+            self.poll_transport(if has_more_work { Duration::ZERO } else { timeout })?;
         }
         if let Some(write) = self.node.finish_checkpoint() {
             let _ = self.outputs.checkpoint_writes.send(write);
@@ -267,7 +268,7 @@ impl Driver {
                 }
                 Event::WriteDone { id, result } => {
                     if let Some(report_result) = self.pending_writes.remove(&id) {
-                        report_result(result);
+                        self.agent.own_history.send_after_write(|| report_result(result));
                     }
                 }
                 Event::WritesStalled => self.agent.stalled_writes.notify_waiters(),

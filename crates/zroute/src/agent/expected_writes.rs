@@ -20,6 +20,8 @@ impl Agent {
     }
 
     /// Renews the leases in `changes` until the returned token is dropped. That replaces `expected_write`.
+    ///
+    /// No lease ends before the protocol thread has read this. The caller wakes it, so that a write costs one wake-up.
     pub(crate) async fn renew_leases(
         &self,
         changes: ChangeSet,
@@ -27,7 +29,7 @@ impl Agent {
     ) -> Result<Arc<()>, ProtocolStopped> {
         let token = Arc::new(());
         let weak_token = Arc::downgrade(&token);
-        let command = self.protocol.send_command(|driver| {
+        let command = self.protocol.queue_command(|driver| {
             driver.node.renew_leases(driver.get_time(), changes, weak_token);
             drop(expected_write);
         });

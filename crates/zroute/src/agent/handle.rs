@@ -40,9 +40,22 @@ impl ProtocolHandle {
         &self,
         command: impl FnOnce(&mut Driver) + Send + 'static,
     ) -> Result<(), ProtocolStopped> {
-        self.commands.send(Box::new(command)).await.map_err(|_| ProtocolStopped)?;
+        self.queue_command(command).await.map(|()| self.wake_thread())
+    }
+
+    /// Like [`Self::send_command`], but `command` may wait until [`Self::wake_thread`] or the next timer.
+    pub(crate) async fn queue_command(
+        &self,
+        command: impl FnOnce(&mut Driver) + Send + 'static,
+    ) -> Result<(), ProtocolStopped> {
+        if self.commands.capacity() == 0 {
+            self.wake_thread();
+        }
+        self.commands.send(Box::new(command)).await.map_err(|_| ProtocolStopped)
+    }
+
+    pub(crate) fn wake_thread(&self) {
         self.waker.wake();
-        Ok(())
     }
 
     /// Like [`Self::send_command`], for a thread without a runtime.

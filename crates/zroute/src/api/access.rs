@@ -1,6 +1,6 @@
 //! Decides which requests are served: the bearer tokens, the client's user, and the checks that keep foreign web pages out.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::{PoisonError, RwLock};
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
@@ -9,7 +9,7 @@ use subtle::ConstantTimeEq;
 
 use super::client_connection::create_disconnected_error;
 use super::error::{ApiError, ApiResult, quote_value};
-use super::loopback_user::{authorize_user, find_socket_owner};
+use super::loopback_user::{TcpClient, authorize_user};
 use crate::agent::Agent;
 use crate::config::{TokenScope, Tokens};
 
@@ -42,16 +42,16 @@ impl AccessPolicy {
         &self,
         agent: &Agent,
         method: &Method,
-        tcp_addresses: Option<(SocketAddr, SocketAddr)>,
+        tcp_client: Option<&TcpClient>,
     ) -> ApiResult<()> {
         let needs_user = !method.is_safe() && self.tokens.read().unwrap_or_else(PoisonError::into_inner).is_empty();
-        let Some((client, server)) = tcp_addresses.filter(|_| needs_user) else { return Ok(()) };
+        let Some(client) = tcp_client.filter(|_| needs_user) else { return Ok(()) };
         let refuse = |cause: anyhow::Error| {
             create_forbidden_error(format!(
                 "without api-token-file, only root, the agent's user and the members of its primary group may write: {cause:#}"
             ))
         };
-        let user_id = find_socket_owner(client, server).map_err(refuse)?.ok_or_else(create_disconnected_error)?;
+        let user_id = client.find_user().map_err(refuse)?.ok_or_else(create_disconnected_error)?;
         authorize_user(user_id, &agent.known_users).await.map_err(refuse)
     }
 

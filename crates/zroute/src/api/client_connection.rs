@@ -123,10 +123,9 @@ impl ClientConnection {
 
     /// Returns soon after the client has closed the connection. It must follow [`Self::lock_if_connected`].
     ///
-    /// From its first probe on, the connection does not count against the listener's limit, so that writes on a stalled disk
+    /// Meanwhile the connection does not count against the listener's limit, so that writes on a stalled disk
     /// exclude no renewal. The caller must bound the number of concurrent calls.
     pub(super) async fn wait_until_closed(&self) {
-        sleep(END_OF_INPUT_POLL_INTERVAL).await;
         let _loan = PermitLoan::new(self.lock_state().connection_permits.clone());
         while matches!(self.lock_state().probe_client(), Ok(Some(true) | None)) {
             sleep(END_OF_INPUT_POLL_INTERVAL).await;

@@ -4,6 +4,7 @@ use std::ffi::CString;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -27,6 +28,28 @@ const ANY_COOKIE: [u8; 8] = [0xff; 8];
 static USER_DATABASE_PERMIT: Semaphore = Semaphore::const_new(1);
 /// How long a request of one of the [`KnownUsers`] waits for another lookup. It may be a renewal or a stop.
 const KNOWN_MEMBER_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The other end of a TCP connection.
+pub(super) struct TcpClient {
+    client_address: SocketAddr,
+    server_address: SocketAddr,
+    user_id: OnceLock<Uid>,
+}
+
+impl TcpClient {
+    pub(super) fn new(client_address: SocketAddr, server_address: SocketAddr) -> Self {
+        Self { client_address, server_address, user_id: OnceLock::new() }
+    }
+
+    /// Returns the user who has created the socket, or `None` if that was closed before the first call.
+    pub(super) fn find_user(&self) -> anyhow::Result<Option<Uid>> {
+        if let Some(&user_id) = self.user_id.get() {
+            return Ok(Some(user_id));
+        }
+        let user_id = find_socket_owner(self.client_address, self.server_address)?;
+        Ok(user_id.map(|user_id| *self.user_id.get_or_init(|| user_id)))
+    }
+}
 
 /// Fails unless `user_id` is root, the agent's user or a member of the agent's primary group.
 pub(super) async fn authorize_user(user_id: Uid, known_users: &watch::Sender<KnownUsers>) -> anyhow::Result<()> {
@@ -67,7 +90,7 @@ fn is_group_member(user_id: Uid, group_id: Gid) -> anyhow::Result<bool> {
 }
 
 /// Returns the user of the socket at `client` that is connected to `server`, or `None` if it is closed.
-pub(super) fn find_socket_owner(client: SocketAddr, server: SocketAddr) -> anyhow::Result<Option<Uid>> {
+fn find_socket_owner(client: SocketAddr, server: SocketAddr) -> anyhow::Result<Option<Uid>> {
     let socket_id = SocketId {
         source_address: client.ip().to_canonical(),
         source_port: client.port(),

@@ -32,6 +32,7 @@ use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection};
+use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
 use super::{ApiState, create_router, direct_lookups, lookups};
 use crate::config::ApiListenAddress;
@@ -156,8 +157,8 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
 trait Stream: client_connection::Socket + Sized {
     const KIND: SocketKind;
 
-    /// Returns the client's address and the agent's, or `None` for a Unix socket.
-    fn get_tcp_addresses(&self) -> io::Result<Option<(SocketAddr, SocketAddr)>> {
+    /// Returns `None` for a Unix socket.
+    fn get_tcp_client(&self) -> io::Result<Option<TcpClient>> {
         Ok(None)
     }
 
@@ -170,8 +171,8 @@ trait Stream: client_connection::Socket + Sized {
 impl Stream for TcpStream {
     const KIND: SocketKind = SocketKind::Tcp;
 
-    fn get_tcp_addresses(&self) -> io::Result<Option<(SocketAddr, SocketAddr)>> {
-        Ok(Some((self.peer_addr()?, self.local_addr()?)))
+    fn get_tcp_client(&self) -> io::Result<Option<TcpClient>> {
+        Ok(Some(TcpClient::new(self.peer_addr()?, self.local_addr()?)))
     }
 
     fn deregister_socket(self) -> io::Result<OwnedFd> {
@@ -244,7 +245,7 @@ impl Connection {
 
     async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
         // A connection that its client has reset has no peer address.
-        let Ok(addresses) = stream.get_tcp_addresses() else { return };
+        let Ok(tcp_client) = &stream.get_tcp_client() else { return };
         let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
         let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let (router, access, agent) = (&TowerToHyperService::new(self.router), &self.api.access, &*self.api.agent);
@@ -262,7 +263,7 @@ impl Connection {
                     }
                     request.extensions_mut().insert(client.clone());
                     let respond = async move {
-                        match access.check_user(agent, request.method(), addresses).await {
+                        match access.check_user(agent, request.method(), tcp_client.as_ref()).await {
                             Ok(()) => router.call(request).await,
                             Err(error) => Ok(error.into_response()),
                         }

@@ -8,9 +8,9 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use futures_util::FutureExt;
+use futures_util::future::join;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use zroute_client::{IdList, InstanceList, Row, Transaction, WriteResult};
 use zroute_proto::{ChangeSet, ChangeSetBuilder, Write, WriteError, WriteRequest};
 
@@ -152,7 +152,9 @@ async fn write_body(
             (response, _) => response,
         }
     };
-    run_with_guard(reply, token, client.connection.wait_for_end_of_input()).await
+    let reply = run_with_guard(reply, token, client.connection.wait_for_end_of_input());
+    // The first poll of `reply` usually submits the write.
+    join(reply, async { agent.protocol.wake_thread() }).await.0
 }
 
 /// Runs `task`, and drops `guard` as soon as `task` or `release` completes.
@@ -163,6 +165,7 @@ pub(super) async fn run_with_guard<T>(
 ) -> T {
     let mut task = pin!(task);
     tokio::select! {
+        biased;
         output = &mut task => return output,
         () = release => drop(guard),
     }
@@ -184,7 +187,7 @@ pub(super) async fn submit_write(
     let agent = &api.agent;
     let write_permit = acquire_write_permit(api)?;
     let timer = agent.metrics.write_duration.start_timer();
-    let (sender, receiver) = oneshot::channel();
+    let (sender, mut receiver) = oneshot::channel();
     let report_result = move |result| {
         drop(write_permit);
         let _ = sender.send(result);
@@ -194,25 +197,40 @@ pub(super) async fn submit_write(
     }
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
     let request = WriteRequest { write, options: *options };
-    agent.protocol.send_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
+    agent.protocol.queue_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
     drop(submission_guard);
-    let result = tokio::select! {
-        result = run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT)) => result.map_err(|_| ProtocolStopped)?,
-        // On a stalled disk, the sockets of clients that have timed out would otherwise use up the connections.
-        () = client.wait_until_closed() => {
-            let message = "the client closed its connection before the reply; the write may still commit";
-            return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message));
-        }
-        () = sleep(MIN_STALLED_WAIT).then(|()| agent.stalled_writes.notified()) => {
-            let message = "the disk is stalled, and the renewal of a lease is overdue; the write may still commit, \
-                so renew the leases and then repeat it";
-            return Err(ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", message));
-        }
+    agent.protocol.wake_thread();
+    let result = match timeout(MIN_STALLED_WAIT, &mut receiver).await {
+        Ok(result) => result.map_err(|_| ProtocolStopped)?,
+        Err(_) => Box::pin(wait_for_late_result(agent, client, receiver, body_permit)).await?,
     };
-    agent.own_history.wait_until_written().await;
     timer.observe_duration();
     let version = result.map_err(|error| quarantine_write(agent, convert_write_error(error), b""))?;
     Ok(Json(WriteResult::new(version)))
+}
+
+/// Waits for the result of a write that was submitted [`MIN_STALLED_WAIT`] ago.
+async fn wait_for_late_result<T>(
+    agent: &Agent,
+    client: &ClientConnection,
+    receiver: oneshot::Receiver<T>,
+    body_permit: Option<OwnedSemaphorePermit>,
+) -> ApiResult<T> {
+    tokio::select! {
+        result = run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT - MIN_STALLED_WAIT)) => {
+            Ok(result.map_err(|_| ProtocolStopped)?)
+        }
+        // On a stalled disk, the sockets of clients that have timed out would otherwise use up the connections.
+        () = client.wait_until_closed() => {
+            let message = "the client closed its connection before the reply; the write may still commit";
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
+        }
+        () = agent.stalled_writes.notified() => {
+            let message = "the disk is stalled, and the renewal of a lease is overdue; the write may still commit, \
+                so renew the leases and then repeat it";
+            Err(ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "disk_error", message))
+        }
+    }
 }
 
 /// Records `error` if the write itself is at fault, rather than the agent's state, and returns it.

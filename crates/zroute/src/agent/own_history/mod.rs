@@ -10,9 +10,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
 use self::frame::FrameReader;
 pub(crate) use self::frame::{Frame, RowState};
@@ -26,6 +26,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A file and the length of its frames.
 type Segment = Option<(Arc<File>, u64)>;
 
+/// A reply that waits until this many frames have been written.
+struct WaitingReply {
+    frame_count: u64,
+    deadline: Instant,
+    send: Box<dyn FnOnce() + Send>,
+}
+
 #[derive(Default)]
 struct State {
     /// As in [`FILE_NAMES`].
@@ -38,6 +45,8 @@ struct State {
     current: (RowState, u64),
     /// The disk is slow or failing, so replies do not wait.
     is_behind: bool,
+    /// In the order of their frames. There are none while `is_behind`.
+    replies: VecDeque<WaitingReply>,
 }
 
 impl State {
@@ -60,6 +69,14 @@ enum FileState {
     Failing,
 }
 
+/// Unlocks `state`, and sends the replies that need not wait any longer.
+fn send_due_replies(mut state: MutexGuard<'_, State>) {
+    let due_count = state.replies.partition_point(|reply| state.is_behind || reply.frame_count <= state.removed_count);
+    let replies = Vec::from_iter(state.replies.drain(..due_count));
+    drop(state);
+    replies.into_iter().for_each(|reply| (reply.send)());
+}
+
 fn count_frame_bytes(frame: &Frame) -> usize {
     size_of::<Frame>() + frame.records.len()
 }
@@ -73,8 +90,6 @@ pub(crate) struct OwnHistory {
     /// It is held while a frame is written.
     file_state: Mutex<FileState>,
     has_pending_frames: Condvar,
-    /// The number of frames whose write has been attempted.
-    attempted_count: watch::Sender<u64>,
 }
 
 /// The frames at one instant.
@@ -104,8 +119,8 @@ impl OwnHistory {
             Some((Arc::new(file), length))
         });
         let state = Mutex::new(State { segments, current: (current, time_ms), ..State::default() });
-        let (file_state, has_pending_frames, attempted_count) = Default::default();
-        Self { paths, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames, attempted_count }
+        let (file_state, has_pending_frames) = Default::default();
+        Self { paths, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames }
     }
 
     /// Adds the records that lead to the current rows. `derive_records` gets the version of the last intact frame, and
@@ -149,20 +164,33 @@ impl OwnHistory {
         FrameSnapshot { segments: state.segments.clone(), pending }
     }
 
-    /// Waits up to [`WRITE_TIMEOUT`] until the kernel has the frames so far.
-    pub(crate) async fn wait_until_written(&self) {
-        let Some(count) = Some(self.lock_state())
-            .filter(|state| !state.is_behind && !state.pending.is_empty())
-            .map(|state| state.get_pushed_count())
-        else {
-            return;
-        };
-        let mut attempted_count = self.attempted_count.subscribe();
-        if tokio::time::timeout(WRITE_TIMEOUT, attempted_count.wait_for(|attempted| *attempted >= count)).await.is_err()
-        {
-            let mut state = self.lock_state();
-            state.is_behind = state.removed_count < count;
+    /// Calls `send` once the kernel has the frames so far. It usually runs on the history thread, which saves a wake-up.
+    pub(super) fn send_after_write(&self, send: impl FnOnce() + Send + 'static) {
+        let mut state = self.lock_state();
+        if state.is_behind || state.pending.is_empty() {
+            drop(state);
+            return send();
         }
+        let (frame_count, deadline) = (state.get_pushed_count(), Instant::now() + WRITE_TIMEOUT);
+        state.replies.push_back(WaitingReply { frame_count, deadline, send: Box::new(send) });
+    }
+
+    /// Sends all replies if one has waited for [`WRITE_TIMEOUT`]. Returns the time until it must be called again.
+    pub(super) fn send_overdue_replies(&self) -> Duration {
+        let mut state = self.lock_state();
+        let Some(oldest) = state.replies.front() else { return Duration::MAX };
+        oldest.deadline.checked_duration_since(Instant::now()).unwrap_or_else(|| {
+            state.is_behind = true;
+            send_due_replies(state);
+            Duration::MAX
+        })
+    }
+
+    /// Waits up to [`WRITE_TIMEOUT`] until the kernel has the frames so far.
+    pub(super) async fn wait_until_written(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.send_after_write(|| _ = sender.send(()));
+        let _ = tokio::time::timeout(WRITE_TIMEOUT, receiver).await;
     }
 
     /// Writes the pending frames for as long as the process runs.
@@ -199,9 +227,7 @@ impl OwnHistory {
                     state.remove_pending_frame();
                 }
             }
-            let attempted_count = if result.is_ok() { count } else { state.get_pushed_count() };
-            drop(state);
-            self.attempted_count.send_replace(attempted_count);
+            send_due_replies(state);
             if let (Err(error), FileState::Writable) = (&result, *file_state) {
                 tracing::warn!(%error, "cannot write the history, so a restart would leave a gap in it");
             }
