@@ -105,13 +105,10 @@ fn large_transaction_and_fetched_rows_are_saved() -> TestResult {
 
 #[test]
 fn large_transaction_is_saved_with_its_last_slice() -> TestResult {
-    // A copy of the rows in such pages takes seconds, and so does the owner's recovery, during which it is masked.
-    let configure = |options: &mut FleetOptions| {
-        use_small_pages(options);
-        options.forbids_masking = false;
-    };
-    run_configured_scenario(REGIONS, 2, configure, |simulation| {
-        let keys = Vec::from_iter(0..2500);
+    let configure = |options: &mut FleetOptions| options.forbids_masking = false;
+    run_configured_scenario(REGIONS, 1, configure, |simulation| {
+        // A copy of these rows from the table would take over 100 ms.
+        let keys = Vec::from_iter(0..20_000);
         let changes = Vec::from_iter(keys.iter().map(|&key| (key, Some(State::Running))));
         simulation.commit_write(OWNER, ClientWrite::Changes(changes))?;
         simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(OWNER, &keys))?;
