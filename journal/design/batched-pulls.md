@@ -1,6 +1,6 @@
 # Fetches of many owners, large joins, and the limits of a fleet
 
-Only the default of 10 million rows is in the product. The other changes are patches in [experiments/batched-pulls](../../experiments/batched-pulls/README.md).
+The limits and patches 1, 2 and 5 are in the product. Patches 3, 4 and 6 are in [experiments/batched-pulls](../../experiments/batched-pulls/README.md).
 
 ## The heal
 
@@ -63,7 +63,7 @@ reaches 5 s, so that needs an image of the table. The other 11 s are not traced;
 | Option | Result |
 | --- | --- |
 | A new format for readers | Every proxy must be rebuilt, also in small fleets |
-| Two bits above the version, and a wider digit in the trie (patch 5) | A table of up to 16,384 owners keeps its bytes. A larger one sets a bit in the owner table's offset, which should give earlier readers an error instead of another owner's liveness |
+| Two bits above the version, and a wider digit in the trie (patch 5) | A table of up to 16,384 owners keeps its bytes. A larger one sets a bit in the owner table's offset, so earlier readers get an error instead of another owner's liveness. The example proxies of 0.2.0 and 0.3.0 served the last of 16,384 owners, and refused requests with 16,385 |
 
 **Timers** that grow with the members are unchanged: the interval of graph updates, of link records, of fast anti-entropy and of head queries, and the timeout of those. Scaling them alone changed a heal from 1.6 to 2.8 s.
 

@@ -32,7 +32,7 @@ pub(crate) use self::part::PART_KIND;
 pub use self::part::Part;
 pub use self::propagation::{PropagationAnswer, PropagationQuery};
 pub(crate) use self::validation::MAX_NOTICE_BYTES;
-use crate::data::compression::{append_block, read_block};
+use crate::data::compression::{append_mixed_block, read_block};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::Snapshot;
@@ -358,8 +358,8 @@ pub enum Message {
     Notice(Bytes),
     /// Asks for snapshots.
     FetchRequests(Vec<FetchRequest>),
-    /// One reply per requested owner.
-    FetchReplies(Vec<(NodeId, FetchReply)>),
+    /// One reply per requested owner. The entries of all are encoded last, where they are compressed in columns.
+    FetchReplies(#[serde(with = "fetch::replies")] Vec<(NodeId, FetchReply)>),
     /// The sender holds these versions and may not have flooded them. Between regions it lists only its region's owners.
     Merged(Vec<(NodeId, DotSet)>),
     /// Asks the sender's parent for owners' heads.
@@ -413,7 +413,9 @@ impl Notice {
 impl Message {
     /// Returns the compressed encoding with its checksum.
     pub fn encode(&self) -> Bytes {
-        append_checksum(append_block(Vec::new(), &encode_into(Vec::new(), self))).into()
+        let change_bytes =
+            if let Self::FetchReplies(replies) = self { fetch::iter_entries(replies).map(Bytes::len).sum() } else { 0 };
+        append_checksum(append_mixed_block(Vec::new(), &encode_into(Vec::new(), self), change_bytes)).into()
     }
 
     /// Verifies the checksum, decompresses within the limit of `channel`, decodes, and checks what a node would relay.

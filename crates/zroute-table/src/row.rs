@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 /// The most owners in a table.
-pub const MAX_OWNERS: usize = 16_384;
+pub const MAX_OWNERS: usize = 65_535;
 /// The most regions in a table.
 pub const MAX_REGIONS: usize = 255;
 /// The most rows in a table.

@@ -36,6 +36,13 @@ pub(crate) fn append_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
     BlockWriter::new(Layout::Bytes).append_block(output, raw)
 }
 
+/// Appends `raw`, whose last `change_bytes` are encoded changes, as a block.
+pub(crate) fn append_mixed_block(output: Vec<u8>, raw: &[u8], change_bytes: usize) -> Vec<u8> {
+    let has_columns = change_bytes >= MIN_COMPRESSED_CHANGE_BYTES;
+    let layout = if has_columns { Layout::Changes(raw.len() - change_bytes) } else { Layout::Bytes };
+    BlockWriter::new(layout).append_block(output, raw)
+}
+
 /// Appends flooded `items`, each with a length prefix, as a block.
 pub(crate) fn append_item_block(output: Vec<u8>, items: &[u8]) -> Vec<u8> {
     BlockWriter::new(Layout::Items).append_block(output, items)
@@ -102,6 +109,9 @@ impl BlockWriter {
         let change_offset = match self.layout {
             Layout::Bytes => return compress_bytes(chunk),
             Layout::Items => return compress_items(vec![ITEMS_TAG], chunk),
+            Layout::Changes(change_offset) if change_offset > self.raw_offset + chunk.len() => {
+                return compress_bytes(chunk);
+            }
             Layout::Changes(change_offset) => change_offset,
         };
         let mut frame = vec![CHANGES_TAG];

@@ -29,7 +29,7 @@ const FAST_ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(125);
 /// A neighbor's digests are answered at most this often.
 const MIN_ANSWER_INTERVAL: Duration = millis(20);
 const MEMBERS_PER_BUCKET: usize = 8;
-const MAX_BUCKETS: usize = MAX_OWNERS / MEMBERS_PER_BUCKET;
+const MAX_BUCKETS: usize = (MAX_OWNERS / MEMBERS_PER_BUCKET).next_power_of_two();
 /// Entries per message, which keeps it far below the control channel's limit.
 const MAX_MESSAGE_LINKS: usize = 100_000;
 

@@ -17,7 +17,7 @@ use crate::wire::Message;
 const VALIDATED_SLICE_ENTRIES: usize = 4 * MERGED_SLICE_ENTRIES;
 /// Scanned rows that take as long as one merged entry.
 const SCANNED_ROWS_PER_ENTRY: usize = 16;
-/// While the queue holds this much, its replies are merged without a pause. A neighbor's window is far below it.
+/// While the queue holds this much, its replies are merged without a pause. A neighbor's window is below it.
 const MAX_QUEUED_BYTES: usize = 4 * REPLY_WINDOW_BYTES;
 
 #[derive(Debug)]

@@ -3,6 +3,7 @@
 //! A reply is at most one page, and the request for the next joins the end of the queue, so owners take turns.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::time::Duration;
 
 use zroute_table::MAX_OWNERS;
 
@@ -28,6 +29,10 @@ const TRANSPORT_QUEUE_BYTES: usize = 128 << 10;
 const MAX_QUEUED_RANGES: usize = 1 << 20;
 /// No further reply is built for a link while its neighbor has not consumed this many bytes of snapshots.
 pub(super) const REPLY_WINDOW_BYTES: usize = 4 << 20;
+/// The window of a link with a longer round trip is larger in proportion, so that it passes as many rows as a node can
+/// store. It stays below the size of the receiver's queue.
+const BASE_WINDOW_RTT: Duration = millis(50);
+const MAX_WINDOW_FACTOR: f64 = 3.0;
 /// Snapshot queries that wait for their turn. Further ones are dropped, and their senders retry.
 const MAX_QUEUED_QUERIES: usize = 32;
 
@@ -37,6 +42,12 @@ pub(crate) struct SnapshotQuery {
     pub owner: NodeId,
     pub seen: DotSet,
     pub request: PageRequest,
+}
+
+fn get_reply_window(cx: &Context<'_>, connection: ConnectionId) -> usize {
+    let link = cx.links.get(connection).filter(|link| !link.is_in_region() && !link.rtt.is_slow());
+    let factor = link.map_or(1.0, |link| link.rtt.get().div_duration_f64(BASE_WINDOW_RTT));
+    (REPLY_WINDOW_BYTES as f64 * factor.clamp(1.0, MAX_WINDOW_FACTOR)) as usize
 }
 
 impl Synchronizer {
@@ -92,8 +103,8 @@ impl Synchronizer {
         let in_turn =
             self.sessions.range((Excluded(last), Unbounded)).chain(self.sessions.range((Unbounded, Included(last))));
         let mut waiting = in_turn
-            .filter(|(_, session)| {
-                !session.fetch_queue.is_empty() && session.outstanding_reply_bytes < REPLY_WINDOW_BYTES
+            .filter(|(id, session)| {
+                !session.fetch_queue.is_empty() && session.outstanding_reply_bytes < get_reply_window(cx, **id)
             })
             .map(|(id, _)| *id)
             .peekable();

@@ -160,3 +160,25 @@ fn refusal_that_a_report_of_a_merge_has_overtaken_delays_no_request() {
         });
     }
 }
+
+#[test]
+fn reply_window_grows_with_the_round_trip_between_regions_up_to_a_limit() {
+    for (region, rtt_ms, expected_mib) in [("home", 100, 4), ("far", 10, 4), ("far", 100, 8), ("far", 300, 12)] {
+        let (mut fixture, mut sync) = (Fixture::new(), Synchronizer::new(0));
+        fixture.links.open_link(&mut fixture.env, CONNECTION, None);
+        fixture.env.now += Duration::from_millis(rtt_ms);
+        fixture.receive_hello("peer", region, CONNECTION, false);
+        let Fixture { env, links, topology, detector, replicas } = &mut fixture;
+        let cx = &mut Context { env, state: LifecycleState::Fresh, links, topology, detector, replicas };
+        sync.handle_link_event(cx, LinkEvent::Opened(CONNECTION));
+        let (seen, missing, page) = (DotSet::default(), create_coverage(1), PageRequest::default());
+        sync.handle_fetch_requests(cx, CONNECTION, vec![FetchRequest { owner: NodeId(9), seen, missing, page }]);
+        sync.sessions.get_mut(&CONNECTION).unwrap().outstanding_reply_bytes = expected_mib << 20;
+        let queue_lengths = [0, 1].map(|consumed_bytes| {
+            sync.open_reply_window(cx, CONNECTION, consumed_bytes);
+            sync.serve_fetch_requests(cx, &mut RecordingNetwork::default());
+            sync.sessions[&CONNECTION].fetch_queue.len()
+        });
+        assert_eq!(queue_lengths, [1, 0], "with {rtt_ms} ms to {region}");
+    }
+}

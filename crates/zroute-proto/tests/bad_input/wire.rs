@@ -173,6 +173,40 @@ fn long_list_of_small_values_is_rejected_before_it_is_decoded_whole() {
 }
 
 #[test]
+fn entries_of_many_owners_are_compressed_together_in_columns() {
+    let create_reply = |index: u64| {
+        let ids = Vec::from_iter(
+            (0..50).map(|row| format!("{:014x}", (index * 50 + row).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8)),
+        );
+        let snapshot = create_snapshot(NodeId(index), 0, &create_upserts(&ids));
+        (snapshot.owner, FetchReply::Snapshot(Box::new(snapshot)))
+    };
+    // The entries of the second list start in a later frame than the first.
+    for refusal_count in [0, 20_000] {
+        let refusals = vec![(NodeId(0), FetchReply::Unavailable); refusal_count];
+        let message = Message::FetchReplies(refusals.into_iter().chain((0..100).map(create_reply)).collect());
+        let encoded = message.encode();
+        assert!(Message::decode(&encoded, Channel::Sync).unwrap() == message);
+        assert!(
+            refusal_count > 0 || encoded.len() < 5000 * 9,
+            "5,000 rows with 7 random bytes take {} bytes",
+            encoded.len()
+        );
+    }
+}
+
+#[test]
+fn replies_whose_entry_lengths_do_not_match_are_rejected() {
+    let snapshot = create_snapshot(get_id(FAULTY), 0, &[]);
+    let replies = vec![(snapshot.owner, FetchReply::Snapshot(Box::new(snapshot)))];
+    let kind = postcard::to_stdvec(&Message::FetchReplies(Vec::new())).unwrap()[0];
+    for (lengths, is_valid) in [(&[2u32][..], true), (&[], false), (&[1], false), (&[3], false), (&[2, 0], false)] {
+        let encoded = postcard::to_stdvec(&(kind, &replies, lengths, &[7u8, 7][..])).unwrap();
+        assert_eq!(postcard::from_bytes::<Message>(&encoded).is_ok(), is_valid, "{lengths:?}");
+    }
+}
+
+#[test]
 fn largest_snapshot_is_within_the_decoder_limits() {
     let mut snapshot = create_snapshot(get_id(FAULTY), 0, &[]);
     snapshot.held = create_dots((1..=800_000).map(|index| index << 24));

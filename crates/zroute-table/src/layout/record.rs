@@ -16,7 +16,10 @@ use crate::{
     shared_memory::{WORD_BYTES, Words},
 };
 
+/// From the low bit: the version (62), and the two bits of the owner that the header has no room for.
 pub(crate) const VERSION_WORD: usize = 1;
+const VERSION_BITS: u32 = 62;
+const HEADER_OWNER_BITS: u32 = 14;
 /// From the low bit: port (16), health length (8), standing (2), the six flags below and checksum (32).
 pub(crate) const PORT_WORD: usize = 2;
 /// The row was withdrawn for a stop. Readers ignore it.
@@ -40,9 +43,9 @@ pub(crate) const MAX_FIXED_WORDS: usize = IP_WORD + 2;
 const FIRST_TEMPLATE: usize = (MAX_METADATA_BYTES + 1) << 6;
 
 const _: () = assert!(FIRST_TEMPLATE + MAX_TEMPLATES <= 1 << 19);
-const _: () = assert!(MAX_OWNERS <= 1 << 14 && MAX_HEALTH_BYTES.div_ceil(WORD_BYTES) < 1 << 5);
+const _: () = assert!(MAX_OWNERS < 1 << 16 && MAX_HEALTH_BYTES.div_ceil(WORD_BYTES) < 1 << 5);
 
-/// From the low bit: weight (16), owner (14), ID length (6), app length (6), metadata length (13), state (2), IPv6 (1),
+/// From the low bit: weight (16), the owner's low bits (14), ID length (6), app length (6), metadata length (13), state (2), IPv6 (1),
 /// and the words that the health bytes and the writer id add to the record (5). In a record with a template, the 19
 /// bits of the app and metadata lengths are [`FIRST_TEMPLATE`] plus its index.
 #[derive(Clone, Copy)]
@@ -57,6 +60,7 @@ impl RecordHeader {
             row.weight
         );
         assert!(row.health.len() <= MAX_HEALTH_BYTES, "row was not validated: health has {} bytes", row.health.len());
+        assert!(row.version >> VERSION_BITS == 0, "row was not validated: version is {}", row.version);
         let (text_length, shared_lengths) = match template {
             Some(index) => (id_length, FIRST_TEMPLATE + index),
             None => (app_length + id_length + metadata_length, app_length | metadata_length << 6),
@@ -67,7 +71,7 @@ impl RecordHeader {
         let flags = row.state.min(State::Stopped) as u64
             | u64::from(row.address.is_ipv6()) << 2
             | (trailer_word_count as u64) << 3;
-        Self(u64::from(row.weight) | u64::from(owner) << 16 | lengths << 30 | flags << 55)
+        Self(u64::from(row.weight) | u64::from(owner % (1 << HEADER_OWNER_BITS)) << 16 | lengths << 30 | flags << 55)
     }
 
     #[inline]
@@ -76,8 +80,9 @@ impl RecordHeader {
     }
 
     #[inline]
-    pub(crate) fn get_owner(self) -> u16 {
-        (self.0 >> 16) as u16 & 0x3fff
+    pub(crate) fn get_owner(self, version_word: u64) -> u16 {
+        ((self.0 >> 16) as u16 % (1 << HEADER_OWNER_BITS))
+            | ((version_word >> VERSION_BITS) as u16) << HEADER_OWNER_BITS
     }
 
     #[inline]
@@ -122,8 +127,13 @@ impl RecordHeader {
     }
 }
 
+#[inline]
+pub(crate) fn decode_version(version_word: u64) -> u64 {
+    version_word % (1 << VERSION_BITS)
+}
+
 /// Replaces `bytes` with the record of `row`, padded to whole words.
-pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec<u8>) {
+pub(crate) fn encode_record(header: RecordHeader, owner: u16, row: &Row<'_>, bytes: &mut Vec<u8>) {
     let ip = match &row.address {
         SocketAddr::V4(address) => [u64::from(address.ip().to_bits()), 0],
         SocketAddr::V6(address) => [(address.ip().to_bits() >> 64) as u64, address.ip().to_bits() as u64],
@@ -133,8 +143,9 @@ pub(crate) fn encode_record(header: RecordHeader, row: &Row<'_>, bytes: &mut Vec
     let port = if row.state == State::Suspended { port | SUSPENDED_FLAG } else { port };
     let port = if MetadataParts::split(row.metadata).hosts.is_empty() { port } else { port | HOSTS_FLAG };
     let port = replace_standing(port, row.standing);
+    let version = row.version | u64::from(owner >> HEADER_OWNER_BITS) << VERSION_BITS;
     bytes.clear();
-    bytes.extend_from_slice([header.0, row.version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
+    bytes.extend_from_slice([header.0, version, port, ip[0], ip[1]].map(u64::to_le_bytes).as_flattened());
     bytes.truncate(header.get_text_offsets()[0]);
     if header.get_template().is_some() {
         bytes.extend_from_slice(row.id.as_bytes());
@@ -184,7 +195,7 @@ pub(crate) fn clear_writer_id(port_word: u64, checksum: u32) -> u64 {
 #[inline]
 pub(crate) fn decode_origin(bytes: &[u8]) -> (u64, u64) {
     let load = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-    (decode_writer_id(bytes, RecordHeader(load(0)), load(PORT_WORD)), load(VERSION_WORD))
+    (decode_writer_id(bytes, RecordHeader(load(0)), load(PORT_WORD)), decode_version(load(VERSION_WORD)))
 }
 
 #[inline]
@@ -221,7 +232,7 @@ pub(crate) fn decode_record<'a>(bytes: &'a [u8], get_template: impl FnOnce(usize
         weight: header.get_weight(),
         metadata,
         health: get_health(bytes, header, load(PORT_WORD)),
-        version: load(VERSION_WORD),
+        version: decode_version(load(VERSION_WORD)),
         writer_id: decode_writer_id(bytes, header, load(PORT_WORD)),
         standing: decode_standing(load(PORT_WORD)),
         checksum: (load(PORT_WORD) >> 32) as u32,
@@ -239,7 +250,7 @@ pub(crate) fn summarize_record<'a>(bytes: &[u8], get_template: impl FnOnce(usize
     let byte_count = end - start + shared_length + get_health(bytes, header, port_word).len();
     RowSummary {
         writer_id: decode_writer_id(bytes, header, port_word),
-        version: load(VERSION_WORD),
+        version: decode_version(load(VERSION_WORD)),
         checksum: (port_word >> 32) as u32,
         byte_count,
     }
@@ -310,6 +321,11 @@ impl<'a> Record<'a> {
     pub(crate) fn load_id(self, label: &mut Label) -> ReadResult<()> {
         let [_, id, metadata, _] = self.header.get_text_offsets();
         label.fill(self.words, id, metadata - id)
+    }
+
+    #[inline]
+    pub(crate) fn load_owner(self) -> ReadResult<u16> {
+        Ok(self.header.get_owner(self.words.load(VERSION_WORD)?))
     }
 
     #[inline]

@@ -15,6 +15,20 @@ use crate::{
 /// A name slot is the name's [`Span`] and room for a name of up to 24 bytes, which is then in the same cache line.
 pub(crate) const NAME_SLOT_WORDS: usize = 4;
 
+/// The readers of releases before 0.4.0 would take a higher index for a lower one.
+pub(crate) const MAX_NARROW_OWNERS: usize = 1 << 14;
+/// Puts the offset of a larger owner table beyond any file, so that those readers get an error.
+const WIDE_FLAG: u64 = 1 << 31;
+
+pub(crate) fn encode_owner_table(owners: Span) -> u64 {
+    owners.encode() | if owners.count > MAX_NARROW_OWNERS { WIDE_FLAG } else { 0 }
+}
+
+#[inline]
+pub(crate) fn decode_owner_table(word: u64) -> Span {
+    Span::decode(word & !WIDE_FLAG)
+}
+
 /// Returns the offset of an owner's name slot. The capacity is a multiple of the slot size, so slots are aligned.
 #[inline]
 pub(crate) fn get_name_slot(owners: Span, owner: usize) -> usize {

@@ -9,7 +9,7 @@
 
 use std::ops::{Add, Sub};
 
-use super::record::RecordHeader;
+use super::record::{RecordHeader, VERSION_WORD};
 use crate::{
     error::{InvalidRead, ReadResult},
     shared_memory::Words,
@@ -18,10 +18,10 @@ use crate::{
 /// A list of several owners is short, because a lookup checks the owner of each entry.
 pub(crate) const MAX_MIXED_LIST_ENTRIES: usize = 16;
 pub(crate) const MAX_LIST_ENTRIES: usize = 48;
-pub(crate) const MAX_BRANCH_CHILDREN: usize = 512;
+pub(crate) const MAX_BRANCH_CHILDREN: usize = 2048;
 /// The width in bits of each level's digit.
-const DIGIT_WIDTHS: [u32; LEVEL_COUNT] = [8, 5, 9, 4, 4, 4, 4, 4, 4, 4, 4];
-const DIGIT_SHIFTS: [u32; LEVEL_COUNT] = [46, 41, 32, 28, 24, 20, 16, 12, 8, 4, 0];
+const DIGIT_WIDTHS: [u32; LEVEL_COUNT] = [8, 5, 11, 4, 4, 4, 4, 4, 4, 4, 4];
+const DIGIT_SHIFTS: [u32; LEVEL_COUNT] = [48, 43, 32, 28, 24, 20, 16, 12, 8, 4, 0];
 pub(crate) const LEVEL_COUNT: usize = 11;
 /// Subtrees at this level and below have a single owner.
 pub(crate) const FIRST_ID_LEVEL: usize = 3;
@@ -36,7 +36,7 @@ impl Key {
     #[inline]
     pub(crate) fn new(region: u8, owner: u16, id_hash: u32) -> Self {
         let owner = u64::from(owner);
-        Self(u64::from(region) << 46 | (owner & 31) << 41 | (owner >> 5 & 511) << 32 | u64::from(id_hash))
+        Self(u64::from(region) << 48 | (owner & 31) << 43 | (owner >> 5) << 32 | u64::from(id_hash))
     }
 
     /// Returns the digits above `level`, which all rows of a subtree at that level share.
@@ -113,11 +113,6 @@ impl Entry {
     }
 
     #[inline]
-    pub(crate) fn from_record(header: RecordHeader, offset: usize) -> Self {
-        Self::new(header.get_owner(), offset, header.get_weight())
-    }
-
-    #[inline]
     pub(crate) fn get_owner(self) -> u16 {
         (self.0 >> 48) as u16
     }
@@ -189,7 +184,9 @@ impl Subtree {
     pub(crate) fn load_root(words: Words<'_>, link: Link) -> ReadResult<Self> {
         Ok(match link.get_kind() {
             Kind::Record => {
-                Entry::from_record(RecordHeader(words.load(link.get_offset())?), link.get_offset()).to_subtree()
+                let (offset, header) = (link.get_offset(), RecordHeader(words.load(link.get_offset())?));
+                Entry::new(header.get_owner(words.load(offset + VERSION_WORD)?), offset, header.get_weight())
+                    .to_subtree()
             }
             Kind::List | Kind::Branch => Self { link, owner: MIXED_OWNERS, total: Total::default() },
         })

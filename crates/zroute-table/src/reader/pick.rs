@@ -16,7 +16,7 @@ use crate::{
     layout::{
         directory::find_slot,
         hash_id, hash_label,
-        record::{Record, VERSION_WORD},
+        record::{Record, VERSION_WORD, decode_version},
         trie::{Branch, Entry, FIRST_ID_LEVEL, Key, Kind, MIXED_OWNERS, Subtree, load_list},
     },
 };
@@ -73,7 +73,7 @@ pub(super) fn load_route(
     let route = result.insert(Route {
         address: record.load_address(),
         weight: record.header.get_weight(),
-        version: record.words.load(VERSION_WORD)?,
+        version: decode_version(record.words.load(VERSION_WORD)?),
         state: State::Running,
         owner,
         id: Label::EMPTY,

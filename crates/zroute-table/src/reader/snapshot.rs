@@ -15,7 +15,7 @@ use crate::{
         record::{Record, prefetch_record},
         topology::{
             OVERDUE_FIELD, OVERDUE_VALUE, OwnerField, OwnerFilter, OwnerState, RegionEntry, UNCONFIRMED_FIELD,
-            UNCONFIRMED_VALUE, get_name_slot, get_owner_fields, load_name,
+            UNCONFIRMED_VALUE, decode_owner_table, get_name_slot, get_owner_fields, load_name,
         },
         trie::{Branch, Entry, FIRST_ID_LEVEL, Kind, Link, MIXED_OWNERS, Subtree, load_list},
     },
@@ -77,7 +77,7 @@ impl<'a> Snapshot<'a> {
         let gap_list = GapList::load(header)?;
         // The sequence precedes the tables, so that they include every owner that is routable at it, and its region.
         let topology_sequence = gap_list.load_topology_sequence(header)?;
-        let owners = Span::decode(header.acquire(header::OWNERS)?);
+        let owners = decode_owner_table(header.acquire(header::OWNERS)?);
         let regions = Span::decode(header.acquire(header::REGIONS)?);
         Ok(Self {
             words,

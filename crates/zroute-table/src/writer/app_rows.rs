@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, iter};
 
 use super::{
     Writer,
-    rows::{decode_row, get_app, get_record, get_trie_kind},
+    rows::{decode_row, get_app, get_record_owner, get_trie_kind},
     trie::VALID_TABLE,
 };
 use crate::{
@@ -74,8 +74,8 @@ impl Writer {
         let rows = groups.flat_map(move |(key, mut offsets)| {
             offsets.sort_by_key(|&offset| decode_row(&self.heap, offset).id);
             offsets.into_iter().map(move |offset| {
-                let (header, row) = (get_record(&self.heap, offset).0, decode_row(&self.heap, offset));
-                (RowCursor { key, id: Label::new(row.id).expect(VALID_TABLE) }, OwnerIndex(header.get_owner()), row)
+                let (owner, row) = (get_record_owner(&self.heap, offset), decode_row(&self.heap, offset));
+                (RowCursor { key, id: Label::new(row.id).expect(VALID_TABLE) }, OwnerIndex(owner), row)
             })
         });
         rows.filter(move |(cursor, _, row)| {

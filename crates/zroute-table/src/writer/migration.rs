@@ -4,7 +4,13 @@
 //! ids. Format 2 also has its record map in [`header::WRITER_VERSION`], no commit point, and fewer fields for each owner.
 //! Their writers accept the table until that word changes, so all space for the conversion is reserved before.
 
-use super::{Writer, commit_point::is_committing, heap::Heap, rows::get_trie_kind, topology::get_owner_table_size};
+use super::{
+    Writer,
+    commit_point::is_committing,
+    heap::Heap,
+    rows::{get_record_owner, get_trie_kind},
+    topology::get_owner_table_size,
+};
 use crate::{
     CapacityError, OwnerIndex, Standing,
     layout::{
@@ -12,7 +18,7 @@ use crate::{
         directory::TrieKind,
         header,
         hosts::HostIndex,
-        record::{PORT_WORD, RecordHeader, VERSION_WORD, clear_writer_id, replace_standing},
+        record::{PORT_WORD, VERSION_WORD, clear_writer_id, replace_standing},
         topology::OwnerField,
     },
     shared_memory::WORD_BYTES,
@@ -73,7 +79,7 @@ impl Writer {
             self.tries.get_commit_word_count(row_count, 0) + self.directory.get_growth_word_count(row_count);
         self.heap.reserve_arrays(self.count_migration_words() + trie_words)?;
         for offset in current_offsets.iter().map(|&offset| offset as usize) {
-            let owner = RecordHeader(self.heap.memory.load(offset)).get_owner();
+            let owner = get_record_owner(&self.heap, offset);
             let fields = self.topology.load_fields(&self.heap, owner.into());
             if self.heap.memory.load(offset + VERSION_WORD) < fields[OwnerField::LegacyMinRoutableVersion as usize] {
                 let port_word = replace_standing(self.heap.memory.load(offset + PORT_WORD), Standing::OtherBoot);

@@ -14,6 +14,7 @@ use super::{
     heap::{Heap, MAX_COUNTER},
     hosts::{Hosts, merge_changes},
     migration::{FORMAT_3, has_format_2_header, initialize_new_header_words, load_writer_version},
+    rows::get_record_owner,
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
@@ -156,7 +157,8 @@ impl Writer {
                 obsolete_offsets.push(offset as u32);
                 continue;
             }
-            row_counts[usize::from(blocks.claim_record(heap, &self.rows, offset)?.get_owner())] += 1;
+            blocks.claim_record(heap, &self.rows, offset)?;
+            row_counts[usize::from(get_record_owner(heap, offset))] += 1;
             current_records.insert_range(offset, 1);
             current_offsets.push(offset as u32);
         }

@@ -7,7 +7,7 @@ use zroute_sys::decode_utf8;
 use super::{
     bit_set::BitSet,
     heap::Heap,
-    rows::{RowStore, get_app},
+    rows::{RowStore, get_app, get_record_owner},
     trie::{get_node_block_size, summarize_branch, summarize_list},
 };
 use crate::{
@@ -111,7 +111,7 @@ impl Blocks {
         require(header.get_weight() > 0, "a row's weight is zero")?;
         header.get_template().map_or(Ok(()), |index| self.claim_template(heap, index))?;
         require(decode_utf8(&bytes[app..id]).and(decode_utf8(&bytes[id..metadata])).is_some(), "a label is not UTF-8")?;
-        require(rows.has_owner(OwnerIndex(header.get_owner())), "a row has no owner")?;
+        require(rows.has_owner(OwnerIndex(get_record_owner(heap, offset))), "a row has no owner")?;
         Ok(header)
     }
 }

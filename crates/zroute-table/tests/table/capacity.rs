@@ -84,6 +84,33 @@ fn limits_on_regions_owners_and_rows_give_errors() {
     assert_eq!((instances.len(), instances[MAX_OWNERS - 2].region_rank), (MAX_OWNERS - 1, 254));
 }
 
+#[test]
+fn owners_with_equal_low_bits_keep_their_rows_across_a_restart() {
+    let (mut writer, _, owners) = create_anonymous_table(MAX_OWNERS, 1);
+    owners.iter().for_each(|&owner| writer.upsert_row(owner, &create_row("a", "web")));
+    let selected = [16_382, 32_766, 49_150, 65_534].map(|index| (owners[index], format!("app-{index}")));
+    for (owner, app) in &selected {
+        writer.upsert_row(*owner, &Row { version: (1 << 53) - 1, ..create_row("b", app) });
+    }
+    writer.commit();
+    let mut writer = Writer::reopen_anonymous(writer).unwrap();
+    let reader = writer.create_reader().unwrap();
+    let pick_node = |app: &str| {
+        let instance = reader.pick(app, 0).or_else(LookupError::into_last_known).unwrap();
+        instance
+            .inspect(|instance| assert_eq!(instance.version, (1 << 53) - 1))
+            .map(|instance| instance.node().to_owned())
+    };
+    let mut nodes = std::collections::BTreeSet::new();
+    for (owner, app) in &selected {
+        assert_eq!((writer.get_row_count(*owner), writer.get_row(*owner, "b").unwrap().version), (2, (1 << 53) - 1));
+        assert!(nodes.insert(pick_node(app).unwrap()), "{app} has the node of another app");
+        writer.remove_owner(*owner);
+        assert_eq!(pick_node(app), None);
+    }
+    assert_eq!(reader.lookup("web", usize::MAX).or_else(LookupError::into_last_known).unwrap().len(), MAX_OWNERS - 4);
+}
+
 /// A file size limit makes `fallocate` fail as a full file system does, and needs no privilege.
 #[test]
 fn full_file_system_fails_the_reservation_and_never_a_reserved_change() {

@@ -109,7 +109,7 @@ impl<'a> RowFilter<'a> {
 
     /// Tests the ID and the exclusions.
     pub(super) fn matches_identity(&self, record: Record<'_>) -> ReadResult<bool> {
-        let (owner, mut id) = (record.header.get_owner(), Label::EMPTY);
+        let (owner, mut id) = (record.load_owner()?, Label::EMPTY);
         if !self.tests_identity(owner) {
             return Ok(true);
         }

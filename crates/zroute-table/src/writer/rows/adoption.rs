@@ -1,6 +1,6 @@
 //! Indexing the validated records of a previous writer.
 
-use super::{RowStore, decode_row, get_id, get_record, get_trie_kind, is_indexed};
+use super::{RowStore, decode_row, get_id, get_record, get_record_owner, get_trie_kind, is_indexed};
 use crate::{
     OwnerIndex,
     layout::{directory::TrieKind, hash_id},
@@ -13,7 +13,7 @@ impl RowStore {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
         let id_hash = hash_id(id, self.seed);
         if is_in_trie {
-            self.count_route(header.get_owner(), get_trie_kind(heap, offset), false);
+            self.count_route(get_record_owner(heap, offset), get_trie_kind(heap, offset), false);
         }
         match (is_indexed(heap, offset), is_in_trie) {
             (true, true) if get_trie_kind(heap, offset) == TrieKind::Routes => {}
@@ -26,14 +26,19 @@ impl RowStore {
         let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
         let get_version = |offset| decode_row(heap, offset).version;
         if (get_version(other), !is_in_trie) > (get_version(offset), false) {
-            self.redirect_id(OwnerIndex(header.get_owner()), id_hash, offset, std::mem::replace(&mut other, offset));
+            self.redirect_id(
+                OwnerIndex(get_record_owner(heap, offset)),
+                id_hash,
+                offset,
+                std::mem::replace(&mut other, offset),
+            );
         }
         self.discard_record(heap, other, id_hash);
     }
 
     /// Queues the removal of a validated record that a previous writer had replaced or deleted, but left in its trie.
     pub(in crate::writer) fn adopt_replaced_record(&mut self, heap: &Heap, offset: usize) {
-        self.count_route(get_record(heap, offset).0.get_owner(), get_trie_kind(heap, offset), false);
+        self.count_route(get_record_owner(heap, offset), get_trie_kind(heap, offset), false);
         self.push_toggle(Toggle { is_removal: true, ..self.create_toggle(heap, offset) });
         self.replaced_records.push((offset, get_record(heap, offset).0));
     }

@@ -1,14 +1,14 @@
 //! The changes to the host index that follow from changes to rows and owners.
 
-use super::{RowStore, prefetch_ahead};
+use super::{RowStore, get_record_owner, prefetch_ahead};
 use crate::{
     OwnerIndex,
-    layout::record::{PORT_WORD, RecordHeader, claims_hosts},
+    layout::record::{PORT_WORD, claims_hosts},
     writer::{heap::Heap, hosts::RecordChange},
 };
 
 fn load_owner(heap: &Heap, offset: usize) -> OwnerIndex {
-    OwnerIndex(RecordHeader(heap.memory.load(offset)).get_owner())
+    OwnerIndex(get_record_owner(heap, offset))
 }
 
 impl RowStore {

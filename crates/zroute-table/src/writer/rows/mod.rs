@@ -11,7 +11,7 @@ use arrayvec::ArrayVec;
 pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
 use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, is_indexed, summarize_row};
-pub(super) use self::records::{decode_row, get_app, get_record, get_trie_kind, have_same_app};
+pub(super) use self::records::{decode_row, get_app, get_record, get_record_owner, get_trie_kind, have_same_app};
 use self::unrouted::UnroutedRows;
 use super::{
     block_cache::PrefetchCounts, heap::Heap, hosts::RecordChange, id_index::IdIndex, templates::Templates, trie::Toggle,
@@ -256,7 +256,7 @@ impl RowStore {
         self.templates.reserve_rows(self.row_count);
         let template = self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()));
         let header = RecordHeader::new(owner.0, row, template);
-        encode_record(header, row, &mut self.record_bytes);
+        encode_record(header, owner.0, row, &mut self.record_bytes);
         let offset = heap.allocate(header.get_word_count());
         heap.memory.store_all(offset, pack_words(&self.record_bytes));
         heap.memory.store(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | ADDED_FLAG);
@@ -268,7 +268,7 @@ impl RowStore {
             self.discard_record(heap, replaced, id_hash);
         }
         let key = Key::new(region.0, owner.0, id_hash);
-        let (kind, entry) = (TrieKind::from_state(row.state), Entry::from_record(header, offset));
+        let (kind, entry) = (TrieKind::from_state(row.state), Entry::new(owner.0, offset, row.weight));
         let toggle = Toggle { app_hash: kind.convert_hash(app_hash), kind, app_run, key, entry, is_removal: false };
         if row.is_indexed() {
             self.push_toggle(toggle);
@@ -290,7 +290,7 @@ impl RowStore {
     ) -> Option<usize> {
         self.count_hosts(heap, offset, 1);
         let Owner { record_word_count, records, .. } =
-            self.owners[usize::from(header.get_owner())].as_mut().expect(VALID_OWNER);
+            self.owners[usize::from(get_record_owner(heap, offset))].as_mut().expect(VALID_OWNER);
         *record_word_count += header.get_word_count();
         self.row_count += 1;
         if let Some((position, replaced)) = records.find(id_hash, |offset| has_id(heap, offset, id)) {
@@ -392,14 +392,15 @@ impl RowStore {
     pub(super) fn create_toggle(&self, heap: &Heap, offset: usize) -> Toggle {
         let (header, bytes) = get_record(heap, offset);
         let [_, id, metadata, _] = header.get_text_offsets();
-        let region = self.get_owner(OwnerIndex(header.get_owner())).region;
+        let owner = get_record_owner(heap, offset);
+        let region = self.get_owner(OwnerIndex(owner)).region;
         let kind = get_trie_kind(heap, offset);
         Toggle {
             app_hash: kind.convert_hash(hash_label(get_app(heap, offset), self.seed)),
             kind,
             app_run: AppRun::default(),
-            key: Key::new(region.0, header.get_owner(), hash_id(&bytes[id..metadata], self.seed)),
-            entry: Entry::from_record(header, offset),
+            key: Key::new(region.0, owner, hash_id(&bytes[id..metadata], self.seed)),
+            entry: Entry::new(owner, offset, header.get_weight()),
             is_removal: false,
         }
     }
@@ -407,10 +408,10 @@ impl RowStore {
     #[inline]
     fn discard_record(&mut self, heap: &mut Heap, offset: usize, id_hash: u32) {
         heap.memory.publish(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | REPLACED_FLAG);
-        let header = RecordHeader(heap.memory.load(offset));
-        let region = self.get_owner(OwnerIndex(header.get_owner())).region;
+        let (header, owner) = (RecordHeader(heap.memory.load(offset)), get_record_owner(heap, offset));
+        let region = self.get_owner(OwnerIndex(owner)).region;
         let (app_hash, app_run) = self.app_runs.record_change(get_app(heap, offset), self.seed);
-        let (key, entry) = (Key::new(region.0, header.get_owner(), id_hash), Entry::from_record(header, offset));
+        let (key, entry) = (Key::new(region.0, owner, id_hash), Entry::new(owner, offset, header.get_weight()));
         let (kind, is_in_trie) = (get_trie_kind(heap, offset), is_indexed(heap, offset));
         let toggle = Toggle { app_hash: kind.convert_hash(app_hash), kind, app_run, key, entry, is_removal: true };
         if is_in_trie {
@@ -421,7 +422,7 @@ impl RowStore {
         }
         self.count_hosts(heap, offset, -1);
         self.replaced_records.push((offset, header));
-        self.get_owner_mut(OwnerIndex(header.get_owner())).record_word_count -= header.get_word_count();
+        self.get_owner_mut(OwnerIndex(owner)).record_word_count -= header.get_word_count();
         self.row_count -= 1;
     }
 }

@@ -5,7 +5,9 @@ use crate::{
     label::are_labels_equal,
     layout::{
         directory::TrieKind,
-        record::{PORT_WORD, RecordHeader, STOP_FLAG, decode_record, is_record_indexed, summarize_record},
+        record::{
+            PORT_WORD, RecordHeader, STOP_FLAG, VERSION_WORD, decode_record, is_record_indexed, summarize_record,
+        },
         template::decode_template,
     },
     writer::{heap::Heap, templates::get_template},
@@ -18,6 +20,11 @@ pub(super) const WITHDRAWN_FLAG: u64 = 1 << 63;
 pub(in crate::writer) fn get_record(heap: &Heap, offset: usize) -> (RecordHeader, &[u8]) {
     let header = RecordHeader(heap.memory.load(offset));
     (header, heap.memory.get_bytes(offset, header.get_word_count()))
+}
+
+#[inline(always)]
+pub(in crate::writer) fn get_record_owner(heap: &Heap, offset: usize) -> u16 {
+    RecordHeader(heap.memory.load(offset)).get_owner(heap.memory.load(offset + VERSION_WORD))
 }
 
 #[inline(always)]

@@ -9,7 +9,8 @@ use crate::{
         gaps::GapList,
         header,
         topology::{
-            NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerField, OwnerFilter, OwnerState, RegionEntry, get_name_slot,
+            NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OwnerField, OwnerFilter, OwnerState, RegionEntry, decode_owner_table,
+            get_name_slot,
         },
     },
     shared_memory::WORD_BYTES,
@@ -67,9 +68,9 @@ impl Topology {
     }
 
     fn load_owners(&mut self, heap: &Heap, blocks: &mut Blocks) -> Validation<()> {
-        let table = Span::decode(heap.memory.load(header::OWNERS));
+        let table = decode_owner_table(heap.memory.load(header::OWNERS));
         require(
-            table.count <= MAX_OWNERS && table.count.is_multiple_of(NAME_SLOT_WORDS),
+            table.count <= MAX_OWNERS.next_multiple_of(NAME_SLOT_WORDS) && table.count.is_multiple_of(NAME_SLOT_WORDS),
             "the owner capacity is invalid",
         )?;
         self.owner_table = table;

@@ -14,8 +14,9 @@ use crate::{
         gaps::GapList,
         header,
         topology::{
-            FORMAT_2_OWNER_FIELD_COUNT, NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT, OwnerField, OwnerState,
-            RegionEntry, TRANSACTIONAL_FIELDS, get_name_slot, get_owner_fields,
+            FORMAT_2_OWNER_FIELD_COUNT, MAX_NARROW_OWNERS, NAME_SLOT_WORDS, OWNER_BYTE_FIELDS, OWNER_FIELD_COUNT,
+            OwnerField, OwnerState, RegionEntry, TRANSACTIONAL_FIELDS, encode_owner_table, get_name_slot,
+            get_owner_fields,
         },
     },
     shared_memory::WORD_BYTES,
@@ -221,11 +222,12 @@ impl Topology {
         assert!(self.has_region(region.0), "{region:?} was not returned by add_region");
         check_name(node);
         let is_full = self.released_owners.is_empty() && self.assigned_owner_count == self.owner_table.count;
-        if is_full && self.assigned_owner_count == MAX_OWNERS {
+        if self.released_owners.is_empty() && self.assigned_owner_count == MAX_OWNERS {
             return Err(CapacityError::Owners);
         }
         if is_full {
-            self.reserve_owners(heap, (self.owner_table.count * 2).max(MIN_OWNER_CAPACITY))?;
+            let limit = if self.owner_table.count < MAX_NARROW_OWNERS { MAX_NARROW_OWNERS } else { MAX_OWNERS };
+            self.reserve_owners(heap, (self.owner_table.count * 2).clamp(MIN_OWNER_CAPACITY, limit))?;
         }
         heap.reserve(MAX_NAME_WORDS, 0)?;
         // A read in progress could pair the rows of a released index with its new name.
@@ -372,7 +374,7 @@ impl Topology {
                 memory.store(new_slot, Span { offset: new_slot + 1, ..name }.encode());
             }
         }
-        memory.publish(header::OWNERS, new.encode());
+        memory.publish(header::OWNERS, encode_owner_table(new));
         if old.count > 0 {
             // The old table misses later changes, so a read could pair its routable owner with rows that never were routable.
             heap.invalidate_reads();
