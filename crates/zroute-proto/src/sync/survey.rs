@@ -13,7 +13,7 @@ use crate::wire::{Head, Payload, SurveyReport};
 /// A node compares this long after the query, so that only versions that are later than the propagation target count.
 const COMPARISON_DELAY: Duration = millis(1500);
 /// Bounds the memory of pending surveys. Each counts as one more head than it holds.
-const MAX_PENDING_HEADS: usize = 4 * zroute_table::MAX_OWNERS;
+const MAX_PENDING_HEADS: usize = zroute_table::MAX_OWNERS + 1;
 /// Owners that a report names in each list.
 const MAX_REPORTED_OWNERS: usize = 64;
 /// Time for which reports name an agent of another protocol version. One that still runs keeps dialing its former peers.

@@ -9,8 +9,8 @@ use crate::rejection::{InputError, RejectionReason};
 
 /// The largest link record takes less than half of this.
 pub(crate) const MAX_NOTICE_BYTES: usize = 64 << 10;
-/// A node keeps a survey's heads until it answers. This allows 64 ranges for each owner.
-const MAX_SURVEY_RANGES: usize = 64 * MAX_OWNERS;
+/// A node keeps a survey's heads until it answers. This allows 16 ranges for each owner of the largest fleet.
+const MAX_SURVEY_RANGES: usize = 16 * MAX_OWNERS;
 const MAX_SURVEY_REPORT_BYTES: usize = 16 << 10;
 
 fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), InputError> {
