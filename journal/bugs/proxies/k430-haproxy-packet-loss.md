@@ -37,3 +37,16 @@ those run once an hour (`haproxy_fails_requests_to_new_instance_under_packet_los
 Starting an app from no instances in two regions, 150 ms apart, showed them in 4 of 28 rounds, all within 0.45 s of the first start.
 The likely cause is that HAProxy resolves the backups' name before the nearest region's. That is within its delay for a start, and a
 running instance got each request, so nothing was changed.
+
+## The fix was incomplete
+
+CI once counted 36 of 6,000 requests with 503. The source of HAProxy 2.6 shows the sequence:
+
+1. A slot without an address is in maintenance. If its first check, within 250 ms of the start, comes before the first DNS answer, the next is scheduled after `inter`, which is one hour.
+2. DNS fills the slot, with a health of `rise`. That is one failure from down, whatever `fall` is.
+3. One lost SYN marks the main slot down, and another starts the backup's first check. If that check loses a packet (2%), both slots are down until the next one passes.
+
+So the case failed in 2% of the runs in which HAProxy's first DNS answer was late. All three steps need only single losses, because the connect timeout of 1 s ended just before
+the retransmission. It is now 1.3 s, which covers a retransmission and a round trip of 250 ms. A connection then fails with 0.04%, and one lost packet moves no traffic to the next region.
+A failover from an instance that drops packets takes 0.3 s longer. `--first-syn` loses the first SYN of every connection: 545 of 600 requests failed before, and none after.
+K433 remains for repeated losses.

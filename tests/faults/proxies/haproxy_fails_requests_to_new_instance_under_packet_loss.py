@@ -1,12 +1,13 @@
 """The HAProxy example answers 503 after one failed check of an instance that was added after HAProxy's start.
 
-Promise (docs/proxies.md): a backup is skipped after 6 s of dropped packets, or five failed checks in a row.
-Trigger: a deploy starts a second instance and stops the first. 5 s later, packets to it are dropped for 3 s.
---loss N instead drops N% of the packets in each direction; one run in about 50/N then has a failed first check.
---control leaves out the deploy. With --outage-s 4.3 that fails too.
+Promise (docs/proxies.md): a backup is skipped after five failed checks in a row, and one lost packet fails no request.
+Trigger: a deploy starts a second instance and stops the first. 5 s later, packets to it are dropped for 4 s.
+--loss N instead drops N% of the packets in each direction, and --first-syn the first SYN of every connection.
+--control leaves out the deploy. It fails too if HAProxy's first DNS answer comes after the time of the slot's first check.
 Expected: no request fails.
 """
 
+# case: fixed K430 -- --first-syn
 # case: open-strict K433
 
 import argparse
@@ -22,7 +23,8 @@ REQUEST_RATE, DURATION_S = 100, 6
 parser = argparse.ArgumentParser()
 parser.add_argument("--control", action="store_true")
 parser.add_argument("--loss", type=int)
-parser.add_argument("--outage-s", type=float, default=3)
+parser.add_argument("--first-syn", action="store_true")
+parser.add_argument("--outage-s", type=float, default=4)
 arguments = parser.parse_args()
 
 
@@ -53,6 +55,9 @@ with create_fleet(["nrt", "syd"]) as fleet:
     if arguments.loss:
         for port_field in ["dport", "sport"]:
             run_nft(f"add rule ip faults input tcp {port_field} 9000 numgen random mod 100 < {arguments.loss} drop")
+    elif arguments.first_syn:
+        run_nft("add set ip faults ports { type inet_service; flags dynamic; }")
+        run_nft("add rule ip faults input tcp dport 9000 tcp sport != @ports add @ports { tcp sport } drop")
     else:
         run_nft("add rule ip faults input tcp dport 9000 drop")
         threading.Timer(arguments.outage_s, fleet.heal_network).start()

@@ -9,7 +9,7 @@ Expected: no request fails.
 """
 
 # case: fixed K430
-# case: open-strict K433 -- --refusing-backup
+# case: open-strict K433 -- --refusing-backup --loss 5
 
 import argparse
 import asyncio
