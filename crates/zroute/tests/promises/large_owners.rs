@@ -154,8 +154,12 @@ async fn largest_transactions_of_two_owners_are_received_within_the_memory_bound
     let commit = async |owner: &Agent, changes: &[Change]| anyhow::Ok(owner.client.commit_transaction(changes).await?);
     let (changes, row_count) = (create_largest_transaction(), LARGEST_TRANSACTION_ROWS as u64);
     tokio::try_join!(commit(first, &changes), wait_for_equal_tables(&fleet, replicas, row_count))?;
+    // After 3 s a replica also fetches pages, which it discards when the last part arrives.
     for replica in replicas {
-        ensure!(get_counter(replica, "merged_pages").await? == 0.0, "{} has not applied the parts", replica.name);
+        for (name, expected) in [("assembled_transactions", 1), ("applied_changes", row_count), ("merged_entries", 0)] {
+            let count = get_counter(replica, name).await?;
+            ensure!(count == expected as f64, "{} has {count} {name}; expected {expected}", replica.name);
+        }
     }
 
     let changes = create_largest_transaction();

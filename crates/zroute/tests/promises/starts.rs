@@ -26,8 +26,12 @@ async fn restart_asks_for_its_own_rows_only_without_its_table() -> Result<()> {
 async fn nodes_pass_on_the_pages_of_a_large_owner_while_they_load_it() -> Result<()> {
     let fleet = start_fleet(&[("syd", 4), ("iad", 1)]).await?;
     let (owner, replicas) = fleet.get_agents().split_last().expect("the fleet has agents");
+    // A replica that had received the rows could restore them from its checkpoint.
+    replicas.iter().try_for_each(|agent| agent.kill())?;
     write_rows(owner, 0..20_000, 500).await?;
-    fleet.get_agents().iter().try_for_each(|agent| agent.kill())?;
+    owner.kill()?;
+    // The pages take about 4 s at this rate, so the other replicas ask for them while the first one loads.
+    fleet.get_network().set_egress_cap(1, Some(16_000_000));
     replicas.iter().try_for_each(|agent| agent.restart_with_table(Disk::Current, TableState::Deleted))?;
     for replica in replicas {
         replica.wait_until_ready(STEP_TIMEOUT).await?;
