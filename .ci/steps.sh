@@ -19,7 +19,7 @@ run_step() {
   local name=$1 result=passed TIMEFORMAT='%0R %0U %0S' wall_s user_s system_s
   { time "${@:2}" &>"$log_directory/$name.log" </dev/null; } 2>"$log_directory/$name.time" || result=FAILED
   read -r wall_s user_s system_s <"$log_directory/$name.time"
-  printf '%3d:%02d  %-6s  %-18s %5d s, %5d s of CPU time on %d cores\n' $((SECONDS / 60)) $((SECONDS % 60)) \
+  printf '%3d:%02d  %-6s  %-21s %5d s, %5d s of CPU time on %d cores\n' $((SECONDS / 60)) $((SECONDS % 60)) \
     "$result" "$name" "$wall_s" $((user_s + system_s)) "$(nproc)"
   [[ $result == passed ]] || echo "$name" >>"$log_directory/failures"
 }

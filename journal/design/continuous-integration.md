@@ -56,3 +56,15 @@ lane had its cores to itself. The sum of the parts above suggests 19 to 20 minut
 | `exclusive` cases | 259 s | K40 failed: a write took 3.1 s against 2, and an observer was stale for 5 s. The code of 0.3.0 had failed it too at a load of 70 |
 
 `cargo build --release` took 97 s on a clean clone at a load of 52 to 64, for 756 s of CPU time. Its longest chain is `envoy-types` and then `zroute`.
+
+## Second arrangement
+
+An idle machine then took 22:15, with 10 busy cores on average.
+
+| Limit | Change |
+| --- | --- |
+| Fuzzing ended after 319 s, and the builds after 190 s. `cargo fuzz` compiles with one codegen unit, which took 222 s | 16 units, clippy beside the build, and the three targets at once |
+| `cargo test` took 512 s, of which the simulator's program took 248 s | The named scenarios have 6 cores of their own. The other programs take 264 s in turn, and the other lanes 340 s |
+| The seeds took 154 s behind the fault scripts, and the package 30 s alone | All seeds run beside the package, on 30 cores |
+
+Running the simulator at idle priority on all cores would save about 40 s more. It was not tried, because busy sibling threads slow the tests that have deadlines.
