@@ -26,6 +26,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
 | [bulk](design/bulk.md) | A change of 100,000 rows |
 | [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
+| [forwarding-before-applying](design/forwarding-before-applying.md) | Sending a large transaction before applying it |
 | [columns](design/columns.md) | Encoding changes in columns |
 
 ## Repair and recovery

@@ -11,9 +11,10 @@ use super::offers::OFFER_DELAY;
 use super::path::{Path, Role};
 use super::{Context, Flooder};
 use crate::encoding::{HashMap, encode_into, get_checksum, to_bytes};
+use crate::link::Link;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::state::Class;
-use crate::timers::{Timer, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::wire::{ItemId, fits_pack, pack_items};
 
 /// Bytes of one owner, and of all, beyond which a link's queue takes no further transaction.
@@ -23,6 +24,20 @@ const MAX_QUEUE_BYTES: usize = 32 << 20;
 const HUB_BATCH_INTERVAL: Duration = millis(15);
 /// The transport's queue is first in, first out, so it is refilled only up to this size.
 const TRANSPORT_QUEUE_BYTES: usize = 256 << 10;
+/// The interval between slices of staged changes while items wait for a neighbor in the region. The transport sends about
+/// one burst between two slices, so without it each hop would take as long as the sender needs to apply the transaction.
+const BACKLOG_SLICE_INTERVAL: Duration = millis(25);
+/// A backlog spaces the slices for at most this time, and only while it moves, so a slow neighbor delays them little.
+const MAX_BACKLOG_PRIORITY_TIME: Duration = millis(750);
+const BACKLOG_PROGRESS_TIMEOUT: Duration = millis(100);
+
+/// The period in which items have been waiting for the transport on a link within the region.
+#[derive(Debug)]
+struct LocalBacklog {
+    started_at: Time,
+    /// Until this time the backlog has priority over slices.
+    priority_until: Time,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct BulkQueue {
@@ -30,6 +45,7 @@ pub(super) struct BulkQueue {
     queues: HashMap<Option<OwnerIndex>, (VecDeque<Bytes>, usize)>,
     turns: VecDeque<Option<OwnerIndex>>,
     total_bytes: usize,
+    backlog: Option<LocalBacklog>,
     /// Items that the next offer on this link lists.
     pub(super) offers: Vec<ItemId>,
 }
@@ -145,6 +161,7 @@ impl Flooder {
     }
 
     pub(crate) fn send_bulk_transactions(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
+        let now = cx.env.now;
         for (&connection, bulk_queue) in
             self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.turns.is_empty())
         {
@@ -152,10 +169,25 @@ impl Flooder {
                 && let Some(message) = bulk_queue.pop_message()
             {
                 network.send_message(connection, Channel::Bulk, message);
+                if let Some(backlog) = &mut bulk_queue.backlog {
+                    backlog.priority_until =
+                        (now + BACKLOG_PROGRESS_TIMEOUT).min(backlog.started_at + MAX_BACKLOG_PRIORITY_TIME);
+                }
             }
-            if !bulk_queue.turns.is_empty() {
-                cx.env.timers.schedule(Timer::Bulk, cx.env.now + millis(2));
+            if bulk_queue.turns.is_empty() {
+                bulk_queue.backlog = None;
+                continue;
+            }
+            cx.env.timers.schedule(Timer::Bulk, now + millis(2));
+            if cx.links.get(connection).is_some_and(Link::is_in_region) {
+                bulk_queue.backlog.get_or_insert(LocalBacklog { started_at: now, priority_until: now });
             }
         }
+    }
+
+    /// Returns the time that the transport needs between two slices of staged changes.
+    pub(crate) fn get_slice_interval(&self, now: Time) -> Duration {
+        let mut backlogs = self.bulk_queues.values().filter_map(|bulk_queue| bulk_queue.backlog.as_ref());
+        if backlogs.any(|backlog| now < backlog.priority_until) { BACKLOG_SLICE_INTERVAL } else { Duration::ZERO }
     }
 }

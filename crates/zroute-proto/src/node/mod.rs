@@ -160,7 +160,7 @@ impl Node {
     }
 
     fn apply_staged_slice(&mut self) {
-        let mut slice = StagedSlice::default();
+        let mut slice = StagedSlice::new(self.flooder.get_slice_interval(self.env.now));
         while self.replicas.apply_next_staged(&mut self.env, &mut slice) {
             self.dispatch_events();
         }

@@ -62,6 +62,12 @@ pub(crate) struct StagedSlice {
     delay: Duration,
 }
 
+impl StagedSlice {
+    pub(crate) fn new(delay: Duration) -> Self {
+        Self { change_count: 0, delay }
+    }
+}
+
 impl ReplicaStore {
     pub(crate) fn queue_transaction(
         &mut self,
