@@ -6,8 +6,13 @@ use super::Run;
 use super::intervals::Intervals;
 use super::timeline::NEVER;
 use super::writes::{RECOVERY_TIME, REPLICATION_TIME, Write};
-use crate::plan::Time;
+use crate::plan::{SECOND, Time};
 use crate::rows::RowKey;
+
+/// A healthy node's checkpoint has a change after 1 s, and further rows at 100,000 a second.
+const CHECKPOINT_TIME: Time = 10 * SECOND;
+/// A checkpoint that has failed is attempted again within this time.
+const CHECKPOINT_RETRY_TIME: Time = 60 * SECOND;
 
 fn extend_by_recovery((start, end): (Time, Time)) -> (Time, Time) {
     (start, end + RECOVERY_TIME)
@@ -37,7 +42,19 @@ impl Run<'_> {
     /// Returns whether `holder`, a node and the time from which it has a copy, has supplied that to `owner` by `time`.
     fn has_supplied_copy(&self, owner: u16, loss: Time, holder: (u16, Time), time: Time) -> bool {
         let (timeline, merge_time) = (self.timeline.get_node(holder.0), self.find_merge_time(owner, loss, holder));
-        merge_time <= time && !timeline.has_lost_table(timeline.find_table_time(holder.1), merge_time)
+        let mut table_losses =
+            timeline.table_losses.iter().filter(|&&start| start >= timeline.find_table_time(holder.1));
+        merge_time <= time && table_losses.all(|&start| start > merge_time || self.is_in_checkpoint(holder, start))
+    }
+
+    /// Returns whether the start of `node` at `start` finds in its checkpoint what it has held from `since` on.
+    fn is_in_checkpoint(&self, (node, since): (u16, Time), start: Time) -> bool {
+        let timeline = self.timeline.get_node(node);
+        let (earliest_attempt, ready_time) = (since - CHECKPOINT_RETRY_TIME, timeline.find_ready_time(start));
+        timeline.impaired.find_gap(since, start, CHECKPOINT_TIME).is_some()
+            && !timeline.disk_losses.iter().any(|loss| (since..=start).contains(loss))
+            && !timeline.disk_faults.overlaps(earliest_attempt, ready_time)
+            && !timeline.full_tables.overlaps(since, ready_time)
     }
 
     /// Returns the time before `loss` by which P3 requires `node` to hold `write`.
@@ -50,7 +67,7 @@ impl Run<'_> {
     }
 
     /// Returns whether the owner need not have `write` at `time`. That needs the loss of its disk and table after the
-    /// write, and that every holder has lost its table or is out of reach.
+    /// write, and that every holder has lost its table and its checkpoint, or is out of reach.
     pub(super) fn may_be_lost(&self, write: &Write, time: Time) -> bool {
         let mut losses = self.timeline.get_node(write.owner).copy_losses.iter();
         losses.any(|&loss| write.sent < loss && loss <= time && self.may_be_lost_at(write, loss, time))

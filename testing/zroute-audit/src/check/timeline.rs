@@ -30,6 +30,8 @@ pub(super) struct NodeTimeline {
     pub table_losses: Vec<Time>,
     /// The starts at which neither the disk nor the table had the node's latest rows.
     pub copy_losses: Vec<Time>,
+    /// The starts with another disk than the current one.
+    pub disk_losses: Vec<Time>,
     pub reboots: Vec<Time>,
     pub full_tables: Intervals,
     pub instance_failures: Intervals,
@@ -159,6 +161,7 @@ fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], satu
         disk_faults: select_faults(|kind| matches!(kind, FaultKind::SlowDisk | FaultKind::FullDisk)),
         terminations: select_faults(|kind| kind == FaultKind::Terminate),
         table_losses: select_times(|event| matches!(event, Event::Started { table: Table::Deleted, .. })),
+        disk_losses: select_times(|event| matches!(event, Event::Started { disk, .. } if *disk != Disk::Current)),
         copy_losses: find_copy_losses(records),
         full_tables: select_faults(|kind| kind == FaultKind::FullTable),
         instance_failures: select_faults(|kind| kind == FaultKind::InstanceFailure),

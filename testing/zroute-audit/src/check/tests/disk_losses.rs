@@ -4,8 +4,8 @@ use super::RUNNING;
 use super::scenario::{OBSERVER, OWNER, Scenario};
 use crate::check::report::Promise;
 use crate::faults::{Direction, Disk, FaultKind, Table};
-use crate::history::{Event, Indexes, ListedRow, Outcome, Presence, Source};
-use crate::plan::SECOND;
+use crate::history::{Event, Indexes, ListedRow, Observation, Outcome, Presence, Source};
+use crate::plan::{MILLISECOND, SECOND};
 use crate::probes::{Answer, Probe};
 
 fn drop_route(scenario: &mut Scenario, seconds: f64) {
@@ -114,6 +114,53 @@ fn row_may_conflict_only_if_it_was_written_before_a_late_holder_returned() {
         scenario.add(OWNER, 100.0, Event::OwnRows { start: 100 * SECOND, rows: vec![row] });
         let (reboots, none) = (&[Promise::Reboots][..], &[][..]);
         let (violations, limits) = if is_documented { (none, reboots) } else { (reboots, none) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
+fn write_must_be_recovered_from_a_checkpoint_after_the_loss_of_all_tables() {
+    for (write_time, disk, has_disk_fault, is_documented) in [
+        (25.0, Disk::Current, false, false),
+        (25.0, Disk::Empty, false, true),
+        (25.0, Disk::Current, true, true),
+        (49.5, Disk::Current, false, true),
+    ] {
+        let mut scenario = Scenario::new(true);
+        scenario.write_and_deliver(write_time, RUNNING);
+        if has_disk_fault {
+            scenario.add_fault_on_nodes(20.0, 50.0, FaultKind::SlowDisk, vec![1, 2, 3]);
+        }
+        scenario.restart(OWNER, 50.0, 51.0, Disk::Empty);
+        (1..4).for_each(|node| scenario.restart(node, 50.0, 51.0, disk));
+        scenario.list_own_rows(100.0, None);
+        let (durability, none) = (&[Promise::Durability][..], &[][..]);
+        let (violations, limits) = if is_documented { (none, durability) } else { (durability, none) };
+        scenario.assert_findings(violations, limits);
+    }
+}
+
+#[test]
+fn version_may_fall_only_if_the_repeat_of_an_interrupted_write_is_lost() {
+    for (is_interrupted, disk, is_documented) in
+        [(true, Disk::Old, true), (false, Disk::Old, false), (true, Disk::Current, false)]
+    {
+        let mut scenario = Scenario::new(false);
+        let (key, stamp) = (scenario.key, scenario.write(30.0, RUNNING) + 2);
+        scenario.add(OWNER, 47.0, Event::WriteSent { stamp, indexes: Indexes::List(vec![key.index]) });
+        if is_interrupted {
+            scenario.restart_with(OWNER, (47.1, 48.0), Disk::Current, Table::Kept);
+        }
+        scenario.add(OWNER, 49.5, Event::WriteFinished { stamp, outcome: Outcome::Acknowledged { version: 1000 } });
+        scenario.restart(OWNER, 50.0, 51.0, disk);
+        (1..4).for_each(|node| scenario.restart(node, 50.0, 51.0, Disk::Current));
+        for (end, version) in [(49_800 * MILLISECOND, Some(1000)), (55 * SECOND, Some(999))] {
+            let (presence, source) = (Presence::Unroutable, Source::SharedMemory);
+            let observation = Observation { key, stamp, version, presence, source, start: end - 1, end };
+            scenario.add(OBSERVER, end as f64 / SECOND as f64, Event::Observed(observation));
+        }
+        let (monotonicity, none) = (&[Promise::Monotonicity][..], &[][..]);
+        let (violations, limits) = if is_documented { (none, monotonicity) } else { (monotonicity, none) };
         scenario.assert_findings(violations, limits);
     }
 }

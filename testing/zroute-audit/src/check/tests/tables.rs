@@ -124,6 +124,28 @@ fn node_may_mask_a_restarting_owner_only_at_the_end_of_a_long_pause() {
 }
 
 #[test]
+fn paused_node_may_mask_an_owner_only_briefly_under_loss_and_for_an_overdue_write() {
+    for (has_loss, write_time, mask_time, is_documented) in [
+        (true, 50.0, 54.5, true),
+        (false, 50.0, 54.5, false),
+        (true, 30.0, 54.5, false),
+        (true, 53.0, 54.5, false),
+        (true, 50.0, 57.0, false),
+    ] {
+        let mut scenario = Scenario::new(false);
+        if has_loss {
+            scenario.add_fault_on_nodes(45.0, 60.0, FaultKind::Loss(20), vec![OBSERVER.into()]);
+        }
+        scenario.write(write_time, RUNNING);
+        scenario.add(OBSERVER, 50.0, Event::Paused);
+        scenario.add(OBSERVER, 53.9, Event::Resumed);
+        scenario.set_routable(OBSERVER, mask_time, false);
+        scenario.set_routable(OBSERVER, mask_time + 0.3, true);
+        scenario.assert_findings(if is_documented { &[] } else { &[Promise::NoFlaps] }, &[]);
+    }
+}
+
+#[test]
 fn stop_may_keep_the_previous_metadata_only_if_its_owner_is_full() {
     for (full_node, expected) in [(OWNER, &[][..]), (OBSERVER, &[Promise::Answers])] {
         let mut scenario = Scenario::new(false);
