@@ -1,9 +1,11 @@
 //! A row is in conflict only if a concurrent write may disagree with it or its owner may not have verified it, and any
 //! write of the row ends that. The checker of stops covers the converse.
 //!
-//! After the restore of a memory snapshot, the other checkers assume no order of that name's writes until the fleet has
+//! After the restore of a memory snapshot, the other checkers assume no order of the writes to the keys that either run has changed, until the fleet has
 //! converged. Each row must then reflect its last write, if the surviving host has acknowledged that. A start without the table
 //! since the snapshot is exempt: its writer looks like that of a replacement, which may supersede any write.
+
+use std::ops::Range;
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::STABILITY_WINDOW;
@@ -19,8 +21,7 @@ fn may_be_unverified(evidence: &Evidence, observer: HostIndex, owner: HostIndex)
     let (history, health) = (&evidence.owners[owner], &evidence.health);
     let may_distrust_disk = history.has_lost_disk
         || history.has_clone
-        || history.has_restored_contacts
-        || health.hosts[owner].disk_fault_end > Time::ZERO
+        || history.has_distrusted_disk
         || health.hosts[owner].has_started_in_minority;
     let is_converged = evidence.convergence_time > health.last_change_time.max(history.table_loss_time);
     let has_answered = |member: HostIndex| {
@@ -56,13 +57,22 @@ fn check_pair(evidence: &Evidence, observer: HostIndex, owner: HostIndex) -> Che
         // The start cannot verify the writes of a namesake either.
         let is_inherited = |&write: &usize| {
             let origin = &history.writes[write].origin;
-            origin.time <= history.table_loss_time || history.table_loss_host.is_some_and(|host| host != origin.host)
+            // Nor those of a run that is restored from a snapshot before it.
+            let spans_start =
+                |period: &Range<Time>| period.contains(&history.table_loss_time) && period.end == origin.history_start;
+            origin.time <= history.table_loss_time
+                || history.restored_periods.iter().any(spans_start)
+                || history.table_loss_host.is_some_and(|host| host != origin.host)
         };
         let is_rewritten = writes.iter().any(|write| !is_inherited(write) && has_arrived(*write));
         if writes.iter().any(is_inherited) && !is_rewritten && may_be_unverified(evidence, observer, owner) {
             continue;
         }
-        if !writes.iter().any(may_conflict) && !may_be_verdict && !row.has_lost_stop && !history.has_open_collision() {
+        if !writes.iter().any(may_conflict)
+            && !may_be_verdict
+            && !row.has_lost_stop
+            && !history.has_open_collision_on(key)
+        {
             return Err(format!("n{observer} has {row:?} of n{owner}/k{key} in conflict without a concurrent write"));
         }
     }

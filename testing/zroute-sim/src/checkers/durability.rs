@@ -41,6 +41,7 @@ fn check_recovery(evidence: &Evidence, host: HostIndex) -> CheckResult {
             write.origin.host != host && evidence.health.hosts[write.origin.host].state != ProcessState::Stopped
         };
         evidence.is_revision_visible(host, owner, key, revision)
+            || evidence.owners[owner].has_open_collision_on(key)
             || evidence.owners[owner].may_be_hidden(key, revision)
             || evidence.owners[owner].iter_writes(key, revision).all(is_of_namesake)
     };
@@ -97,11 +98,7 @@ impl Checker for DurabilityChecker {
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
         // Before it is ready, an owner shows what its previous process has left in the table.
-        if evidence.get_owner(observer) != owner
-            || !view.is_readable
-            || !evidence.views[observer].is_ready
-            || history.has_open_collision()
-        {
+        if evidence.get_owner(observer) != owner || !view.is_readable || !evidence.views[observer].is_ready {
             return Ok(());
         }
         if evidence.views[observer].first_scan_time == evidence.now {
@@ -110,7 +107,9 @@ impl Checker for DurabilityChecker {
         let knowledge = &evidence.knowledge.hosts[observer];
         let shown_revisions = self.shown_revisions.entry((observer, owner, knowledge.history_start)).or_default();
         shown_revisions.resize(history.keys.len(), Vec::new());
-        for (key, shown) in shown_revisions.iter_mut().enumerate() {
+        for (key, shown) in
+            shown_revisions.iter_mut().enumerate().filter(|(key, _)| !history.has_open_collision_on(*key))
+        {
             let is_unsaved = |(revision, time): &mut (usize, Time)| {
                 history.may_be_lost(key, *revision)
                     && history.unwritable_periods.iter().any(|period| period.contains(time))

@@ -44,12 +44,12 @@ impl Checker for MonotonicityChecker {
 
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
-        if !view.is_readable || history.has_open_collision() {
+        if !view.is_readable {
             return Ok(());
         }
         let seen_rows = self.seen_rows.entry((observer, owner)).or_default();
         seen_rows.resize(history.keys.len(), None);
-        for (key, seen) in seen_rows.iter_mut().enumerate() {
+        for (key, seen) in seen_rows.iter_mut().enumerate().filter(|(key, _)| !history.has_open_collision_on(*key)) {
             seen.take_if(|seen| {
                 // The delete that the node saw may be any later one, so the loss of any of them counts.
                 evidence.may_forget(observer, owner, key, seen.delete.unwrap_or(seen.row.revision), seen.generation)

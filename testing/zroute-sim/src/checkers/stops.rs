@@ -3,7 +3,7 @@
 //! and last known routes count as routes. A `running` row likewise ends a concurrent one of its boot.
 
 use super::{CheckResult, Checker, Evidence, PairFilter, Promise};
-use crate::history::{Boot, Key, OwnerHistory};
+use crate::history::{Boot, Key, OwnerHistory, WriteRecord};
 use crate::view::OwnerView;
 use crate::{FixedMap, HostIndex};
 
@@ -62,9 +62,7 @@ impl Checker for StopChecker {
 
     fn check_view(&mut self, evidence: &Evidence, observer: HostIndex, owner: HostIndex, _: &OwnerView) -> CheckResult {
         let (history, view) = (&evidence.owners[owner], evidence.get_view(observer, owner));
-        if history.has_open_collision() {
-            return Ok(());
-        }
+        let is_checked = |key: Key| !history.has_open_collision_on(key);
         let seen = self.0.entry((observer, owner)).or_default();
         seen.keys.resize(history.keys.len(), SeenKey::default());
         // A revert may have abandoned a boot that followed its snapshot.
@@ -72,7 +70,8 @@ impl Checker for StopChecker {
         let is_kept = |boot: &Boot| !periods.clone().any(|period| period.contains(&boot.time));
         seen.boot
             .take_if(|(boot, generation)| !is_kept(boot) || (*generation != view.generation && history.is_forked()));
-        for (key, seen_key) in seen.keys.iter_mut().enumerate().filter(|_| view.is_readable) {
+        for (key, seen_key) in seen.keys.iter_mut().enumerate().filter(|(key, _)| view.is_readable && is_checked(*key))
+        {
             // A row that is absent after a restart may be one that the owner's disk lost, and not a deleted one.
             let may_forget =
                 |&(index, generation): &(usize, u32)| evidence.may_forget(observer, owner, key, index, generation);
@@ -91,7 +90,8 @@ impl Checker for StopChecker {
                 seen.boot = boots.max_by_key(|boot| boot.time).map(|boot| (boot, view.generation));
             }
         }
-        for (key, row) in view.iter_rows().filter(|(_, row)| row.is_routed || row.is_last_known) {
+        for (key, row) in view.iter_rows().filter(|(key, row)| (row.is_routed || row.is_last_known) && is_checked(*key))
+        {
             if row.is_routed && !view.is_readable {
                 return Err(format!("n{observer} routes to n{owner}/k{key} while that owner is masked"));
             }
@@ -125,7 +125,13 @@ impl Checker for StopChecker {
         let is_unaware = host == owner || !history.collision_periods.is_empty();
         let has_copy = history.has_clone && history.has_restore() && is_unaware;
         for &(key, revision) in &history.writes[write].changes {
-            if has_copy && history.keys[key].revisions[revision].state.is_none() {
+            let revisions = &history.keys[key].revisions;
+            let last_known = history.keys[key].find_last_revision(&history.writes[write].origin.certain_predecessors);
+            let has_row = revisions[revision].writes.len() == 1
+                && last_known.is_some_and(|last| {
+                    last + 1 == revision && history.iter_writes(key, last).all(WriteRecord::is_acknowledged)
+                });
+            if has_copy && revisions[revision].state.is_none() && !has_row {
                 continue;
             }
             seen.keys[key].add_revision(history, key, revision, evidence.get_view(host, owner).generation);

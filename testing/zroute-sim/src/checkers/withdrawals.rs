@@ -51,7 +51,7 @@ impl Checker for WithdrawalChecker {
         }
         // A removal hides the drain from a new data directory.
         let may_end_without_write =
-            history.has_open_collision() || history.is_forked() && history.removal_time.is_some();
+            history.has_open_collision() || history.has_new_directory && history.removal_time.is_some();
         let pair = (observer, owner);
         if may_end_without_write || self.0.get(&pair).is_some_and(|seen| seen.generation != view.generation) {
             self.0.remove(&pair);

@@ -130,6 +130,8 @@ pub(crate) struct OwnerHistory {
     setting_writes: Vec<usize>,
     pub(crate) pending_write_count: usize,
     pub(crate) has_lost_disk: bool,
+    /// Whether a later process than the first has started on a disk without any acknowledged write.
+    pub(crate) has_new_directory: bool,
     /// Whether a second host has a copy of this name's disk.
     pub(crate) has_clone: bool,
     /// For each restore of a memory snapshot, the period from the snapshot until the fleet next converged. Two writes
@@ -143,8 +145,8 @@ pub(crate) struct OwnerHistory {
     pub(crate) table_loss_time: Time,
     /// The host of that start.
     pub(crate) table_loss_host: Option<HostIndex>,
-    /// Whether such a start has had no contacts file, or a copy of one.
-    pub(crate) has_restored_contacts: bool,
+    /// Whether such a start has had no contacts file or a copy of one, or has followed a fault of its disk closely.
+    pub(crate) has_distrusted_disk: bool,
     /// For each process that ended during a disk fault, the period up to its end in which no log write could succeed.
     pub(crate) unwritable_periods: Vec<Range<Time>>,
     /// When an operator last removed the name.
@@ -228,10 +230,8 @@ impl OwnerHistory {
 
     /// Returns whether a stop or a delete after `revision` of `key` may have taken effect, and been lost with a disk.
     pub(crate) fn has_lost_stop(&self, key: Key, revision: usize) -> bool {
-        // After a restore, the other run's stop can be concurrent without being later.
-        let is_concurrent =
-            |index| self.is_of_other_run(key, index, revision) && !self.must_precede(key, index, revision);
-        let may_follow = |index| index > revision || (index < revision && is_concurrent(index));
+        // After a fork, the other history's stop can be concurrent without being later.
+        let may_follow = |index| index > revision || (index < revision && !self.must_precede(key, index, revision));
         let mut later = self.keys[key].revisions.iter().enumerate().filter(|(index, _)| may_follow(*index));
         later.any(|(index, later)| !later.is_running() && !later.writes.is_empty() && self.may_be_lost(key, index))
     }
@@ -239,7 +239,7 @@ impl OwnerHistory {
     /// Whether a removal may hide `revision` of `key` although the name is a member, which takes a new data directory.
     pub(crate) fn may_be_hidden(&self, key: Key, revision: usize) -> bool {
         let mut writes = self.iter_writes(key, revision);
-        self.is_forked() && writes.any(|write| Some(write.origin.history_start) <= self.removal_time)
+        self.has_new_directory && writes.any(|write| Some(write.origin.history_start) <= self.removal_time)
     }
 
     pub(crate) fn has_restore(&self) -> bool {

@@ -98,7 +98,7 @@ impl OwnerHistory {
             && (key_writes.any(is_sibling)
                 || (0..self.writes.len()).filter(is_unsuperseded).any(may_hide_delete)
                 // A new data directory answers a removal that names no version like a replacement of all rows.
-                || Some(self.writes[write].origin.history_start) <= self.removal_time
+                || (self.has_new_directory && Some(self.writes[write].origin.history_start) <= self.removal_time)
                 || self.has_collision_after(key, self.writes[write].origin.time))
     }
 
@@ -108,15 +108,10 @@ impl OwnerHistory {
         deletes.flat_map(|revision| &revision.writes).filter(|&&other| !is_ordered(other)).count()
     }
 
-    /// Whether a write of revision `earlier` of `key` follows a restored snapshot, and is of another run than a write of `later`.
-    pub(super) fn is_of_other_run(&self, key: Key, earlier: usize, later: usize) -> bool {
-        self.iter_write_pairs(key, earlier, later).any(|(earlier, later)| {
-            let (earlier, later) = (&self.writes[earlier].origin, &self.writes[later].origin);
-            self.restored_periods.iter().any(|period| {
-                period.start <= earlier.time
-                    && (earlier.host != later.host || (earlier.time <= period.end && period.end <= later.time))
-            })
-        })
+    /// Whether either run of a revert may have changed `key`, and the fleet has not converged since.
+    pub(crate) fn has_open_collision_on(&self, key: Key) -> bool {
+        let is_monitored = || self.keys[key].revisions.iter().any(|revision| revision.is_monitored);
+        self.has_open_collision() && (is_monitored() || self.has_collision_after(key, Time::MAX - Time::from_nanos(1)))
     }
 
     /// Whether the repair of a collision may have replaced `revision` of `key`.

@@ -285,10 +285,14 @@ impl Simulation {
         if has_lost_disk {
             self.evidence.owners[knowledge.owner].record_disk_loss(&knowledge.disk.saved_writes);
         }
+        self.evidence.owners[knowledge.owner].has_new_directory |=
+            (has_lost_disk || knowledge.owner != host) && knowledge.disk.saved_writes.is_clear();
         if !has_resumed_table {
+            let health = &self.evidence.health.hosts[host];
+            let may_lack_writes = health.disk_fault_end > health.last_ready_time.saturating_sub(STABILITY_WINDOW);
             self.evidence.owners[knowledge.owner].table_loss_time = now;
             self.evidence.owners[knowledge.owner].table_loss_host = Some(host);
-            self.evidence.owners[knowledge.owner].has_restored_contacts |= has_restored_contacts;
+            self.evidence.owners[knowledge.owner].has_distrusted_disk |= has_restored_contacts || may_lack_writes;
         }
         self.spread_writes();
         self.scan_table(host, true)

@@ -228,6 +228,13 @@ fn copy_that_has_written_across_a_cut_changes_no_route_at_the_heal() -> TestResu
 /// K11: a change that precedes the original's answer to the copy's record looks like that of a reboot.
 #[test]
 #[should_panic(expected = "the original is unrouted")]
+fn copy_that_writes_at_the_heal_changes_no_route() {
+    assert_copies_change_no_route(&[CLONE], 0.0, 100).unwrap();
+}
+
+/// K11.
+#[test]
+#[should_panic(expected = "the original is unrouted")]
 fn several_copies_that_have_written_across_a_cut_change_no_route_at_the_heal() {
     assert_copies_change_no_route(&[CLONE, 5, 6, 8, 9], 0.0, 400).unwrap();
 }
