@@ -87,9 +87,9 @@ Most of them no longer failed on the published commit, since its rebase had chan
 | 9203343 | The start had no table, so the table id played no part. The later changes were only on the copy of its one peer, and the original answered for that name | K291 |
 | 9102568 | As 5001013 | Unavoidable |
 | 9202119 | A copy and its original close each link between them as a connection to themselves | K715, fixed |
-| 9204579 | The owner has no link to a copy of a hub, which is the parent of a third node. That node gets no change, and masks the owner | **Open** |
+| 9204579 | The owner has no link to a copy of a hub, which is the parent of a third node. That node gets no change, and masks the owner | [Fixed](#later-seeds) |
 | 9303935 | A copy wrote while the original started from a backup, whose unverified rows then included those writes | An error of the checker |
-| 9403784 | After a long pause, a node reads a summary of an abandoned run from its socket buffer, and masks the owner 4.5 s later. That is the timeout of an earlier process's summary | **Open.** Next to try: the owner's answer drops such summaries |
+| 9403784 | After a long pause, a node reads a summary of an abandoned run from its socket buffer, and masks the owner 4.5 s later. That is the timeout of an earlier process's summary | Fixed: an answer after its arrival drops such a summary |
 | 9501012 | Peers ignore a delete under a dot that two reverts have reused | [K706](../bugs/identity/k706-delete-under-a-reused-dot.md), fixed |
 
 The last three are the only failures of 7,587 new seeds of up to 7 hosts with both faults, on three successive builds.
@@ -97,6 +97,25 @@ The last three are the only failures of 7,587 new seeds of up to 7 hosts with bo
 An attempt for 9204579 and `copy_of_a_memory_that_nobody_dials_finds_a_moved_host`: a node that closes the second link to one incarnation names its nonce in the hellos of the first.
 A process that never had that link takes a new incarnation. The original did so within 0.1 s, but the test still failed: the copy's link was closed before it had the moved server's record,
 and neither side dialed the other again. The change was dropped. [K707](../bugs/identity/k707-copy-without-a-link.md) has a second attempt, and the fix of that test.
+
+## Later seeds
+
+Each test is in `reverts.rs` unless a path is given.
+
+| Seed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 9801565 (1) | The observer's clock had stopped, so it took a reboot for a copy | 1e2fa7ff. The seed fails on 509f6827, and passes there with that rule and without K707's change | `identity::suspended_observer_does_not_take_a_reboot_for_a_copy` |
+| 9701591 (1) | Unknown. It fails on none of 158319c6, 8f7a0dec, d4d01187, 509f6827 and 2f34aeb3 | | |
+| 20200329 | An undrain took the dot of another change. Peers stayed drained until their registers were compared, which took over 3.5 s | The owner repeats it if the peer has its dot and an earlier drain | `undrain_under_a_reused_version_*` |
+| 30005689 (1) | **A deleted row was routed for good.** The first merge had brought a writer of the abandoned run. A late holder brought that writer's later write, whose base covers the reused dot of the delete. Only new records started the repair | Any writer with new dots does | `delete_after_a_revert_outlasts_*` |
+| 30005782 (1), 30008317 (1) | A reported restore changes the table's id, so a pending verification took the process's own writers for inherited ones | The process remembers its ids | `reported_revert_keeps_the_rows_of_a_start_*` |
+| 31006578 | A copy's writer raised that threshold above the process's own writers, which only the table's id exempted | A writer that follows an own one raises nothing | `merge_of_a_copy_leaves_*` |
+| 30006062 (1) | A peer waited 10 s for the dots of an answer by the abandoned run | A new writer makes it ask again | `replicas/tests.rs` |
+| 9204579 (1), 30010093 (1) | Two copies each lost one link and issued equally many records. Peers exchange no records with equal sequences, so neither saw the other's | The step of the sequence is a hash of the links, from 1 to 1,024 | `one_of_two_linked_copies_exits`. One of its 72 runs fails without the fix |
+| 30006119 (1), 30006383 (1) | [Errors of the checkers](../test-changes/bugs.md) | | |
+| 30001246 (1) | By its schedule, a copy and a removed server do not dial each other. Not traced further | | |
+
+A first scripted test for 30006062 showed another delay, which remains: a peer that has staged pages of the abandoned run refuses the owner's snapshots until that transfer expires. It is stale for about 8 s.
 
 ## What the inputs cannot decide
 

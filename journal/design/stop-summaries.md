@@ -132,4 +132,14 @@ A node keeps one heartbeat for each name, so the nearer process hides the other.
 | Fenced, and handing a bulk stop over on a slow path | Not by heartbeats, since B sends none. Its last one looks the same as that of a process which has died with its stop. The node asks A, and must accept the answer, or a lost stop would mask for ever |
 
 So a heartbeat for each process, the obvious fix, gains nothing. Only the last row can be fixed, and only at A, which B tells of its dots at once: A could publish a summary that no replica covers until it has
-merged them. That was not built. B does not say whether its dots include a stop, so each slow handover would mask a healthy server, which is K11.
+merged them. B does not say whether its dots include a stop, so each slow handover would mask a healthy server, which is K11.
+
+Two attempts failed in the simulator, with a stop among 500 kB behind 240 or 320 kbit/s:
+
+| Attempt | Result |
+| --- | --- |
+| A publishes that summary while it recovers | The route stayed fresh for 15.8 s after the fence, as without it. B hands over to a third server, so A hears of the dots only once that has them all |
+| A node keeps an overdue summary of B while pages arrive, instead of asking A | B was fenced before the node had any of its heartbeats |
+
+Next to try: B's offer carries its summary, and the receiver floods that. It needs a lifetime, since B can die, and it lets one faulty peer mask a healthy server.
+`stop_that_a_fenced_copy_hands_over_slowly_*` is the expected failure.

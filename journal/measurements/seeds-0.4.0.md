@@ -66,7 +66,7 @@ All with `--max-hosts 10`. They guided fixes, so their builds differ. [The chang
 CI's 4,800 seeds passed on 5e67a4cd and on 13794220.
 The target of 200,000 seeds without a lost write or a wrong answer is not met. Every seed above that still loses a write or gives a wrong answer reverts or copies a memory.
 
-With `--extra-faults revert,running-copy` and up to 7 hosts, 1,056 seeds from 9700000 ran after the fix of K706, and 1,079 from 9800000 after that of K707. Both failures are **open** and untraced, and occur without those fixes too.
+With `--extra-faults revert,running-copy` and up to 7 hosts, 1,056 seeds from 9700000 ran after the fix of K706, and 1,079 from 9800000 after that of K707. Both failures occur without those fixes too, and were [traced later](../design/restored-memory.md#later-seeds).
 
 | Seed | Promise | Symptom |
 | --- | --- | --- |

@@ -12,7 +12,7 @@ A copy reaches its original, and [K715](k715-copies-take-each-other-for-themselv
 **Failed attempt.** The dialer of a second link to one incarnation kept it for 2 s, since only a single process sees the duplicate and closes it. That needs no wire change,
 but the test and both seeds failed as before. In 10088335 no node dials the copy at all.
 
-**Left open (K604).** Two copies that both have links, and that no record tells apart, as in 9204579. That seed passes on later builds without either change, so the attempt was not tested on it.
+**Left.** Two copies that both have links, as in 9204579, were [fixed later](../../design/restored-memory.md#later-seeds).
 In 10047655 the original has stopped, and neither remaining process has the other's address.
 
 **Test.** `copy_of_a_memory_that_nobody_dials_finds_a_moved_host`.

@@ -89,21 +89,26 @@ impl Replica {
         repairs
     }
 
-    /// Returns encoded repeats of the drain and the mutes from `min_version` on that the peer lacks although it has seen their dots.
+    /// Returns encoded repeats of the drain, the mutes and their ends that the peer lacks although it has seen their dots.
+    /// Only an enabling write from `min_version` on outlasts the peer's later one.
     pub(crate) fn list_setting_repairs(&self, snapshot: &Snapshot, min_version: u64) -> Vec<u8> {
-        let mut keys = Vec::new();
-        for own in self.history.iter_settings().filter(|own| own.is_enabled) {
-            if own.dot.version >= min_version
-                && snapshot.seen.contains(own.dot)
-                && !snapshot.history.settings.iter().any(|other| other.key == own.key && other.is_enabled)
-            {
-                keys.push(own.key);
+        let enabled_keys = Vec::from_iter(self.history.iter_settings().filter(|own| own.is_enabled).map(|own| own.key));
+        let mut values = BTreeMap::new();
+        for own in self.history.iter_settings().filter(|own| own.is_enabled || !enabled_keys.contains(&own.key)) {
+            let peer_entries = snapshot.history.settings.iter();
+            let mut peer_dots =
+                peer_entries.filter(|other| other.key == own.key && other.is_enabled).map(|other| other.dot).peekable();
+            let is_lost = match peer_dots.peek() {
+                None => own.is_enabled && own.dot.version >= min_version,
+                Some(_) => !own.is_enabled && peer_dots.all(|dot| self.history.get_lineage().is_before(dot, own.dot)),
+            };
+            if is_lost && snapshot.seen.contains(own.dot) {
+                values.insert(own.key, own.is_enabled);
             }
         }
-        keys.dedup();
         let mut repairs = Vec::new();
-        for key in keys {
-            Change::new(&ControlChange::Setting { key, is_enabled: true }.format_id(), None).encode(&mut repairs);
+        for (key, is_enabled) in values {
+            Change::new(&ControlChange::Setting { key, is_enabled }.format_id(), None).encode(&mut repairs);
         }
         repairs
     }

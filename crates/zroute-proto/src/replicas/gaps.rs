@@ -57,7 +57,7 @@ mod tests {
         let index = fixture.add_peer();
         let Fixture { env, replicas, .. } = &mut fixture;
         replicas.mark_alive(env, index, START);
-        replicas.accept_head(env, index, create_head(0));
+        replicas.accept_head(env, index, create_head(0), START);
         (fixture, index)
     }
 

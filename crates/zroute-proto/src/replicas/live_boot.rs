@@ -171,7 +171,7 @@ mod tests {
             let index = fixture.add_peer();
             let Fixture { env, replicas, .. } = &mut fixture;
             replicas.mark_alive(env, index, START);
-            replicas.accept_head(env, index, create_head(0));
+            replicas.accept_head(env, index, create_head(0), START);
             let (id, parent, added) = (WriterId(8), Some(WRITER), create_coverage(0));
             let record = WriterRecord { id, start: 2000, boot_id, parent, added, ..create_writer_record() };
             replicas.add_writers(env, index, &[record]);

@@ -160,9 +160,10 @@ impl ReplicaStore {
         self.replica_events.push_back(ReplicaEvent::ConfirmationNeeded { index, valid_from });
     }
 
-    /// Records an owner's answer, which confirms it once the replica covers it.
-    pub(crate) fn accept_head(&mut self, env: &mut Environment, index: OwnerIndex, head: OwnerHead) {
+    /// Records an owner's answer from after `given_after`, which confirms it once the replica covers it.
+    pub(crate) fn accept_head(&mut self, env: &mut Environment, index: OwnerIndex, head: OwnerHead, given_after: Time) {
         self.forget_lost_dots(env, index, &head);
+        self.members[index].answer_time = given_after;
         self.members[index].confirmation =
             Confirmation::Answered { target: Box::new(head.coverage), writer: head.writer };
         self.check_confirmation(env, index);

@@ -54,6 +54,8 @@ pub(crate) struct OwnerState {
     pub table_region: RegionIndex,
     pub replica: Replica,
     pub confirmation: Confirmation,
+    /// The owner has given its last accepted answer after this time.
+    pub answer_time: Time,
     pub live_limiter: RateLimiter,
     pub change_count: u64,
     /// Size of the transactions that are being applied in slices.
@@ -109,6 +111,7 @@ impl OwnerState {
             table_region: region,
             replica: Replica::new(id, index),
             confirmation: Confirmation::Needed,
+            answer_time: Time::ZERO,
             live_limiter: RateLimiter::default(),
             change_count: 0,
             staged_bytes: 0,

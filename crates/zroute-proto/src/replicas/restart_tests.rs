@@ -67,7 +67,7 @@ impl Receiver {
     pub(super) fn accept_answer(&mut self, version_count: u64) {
         let Fixture { env, replicas, .. } = &mut self.fixture;
         replicas.mark_alive(env, self.index, START);
-        replicas.accept_head(env, self.index, create_head(version_count));
+        replicas.accept_head(env, self.index, create_head(version_count), START);
     }
 
     pub(super) fn apply_transaction(&mut self, transaction: Transaction) {

@@ -2,7 +2,7 @@
 
 use zroute_table::OwnerIndex;
 
-use super::ReplicaStore;
+use super::{Confirmation, ReplicaStore};
 use crate::data::label::NodeId;
 use crate::durations::TABLE_SPACE_RETRY_INTERVAL;
 use crate::encoding::HashSet;
@@ -139,6 +139,12 @@ impl ReplicaStore {
             self.commit_rows(env, index);
             self.publish_new_dots(env, index);
             self.request_missing_dots(index);
+            // The owner may have lost the dots of an answer that precedes its new writer.
+            if let Confirmation::Answered { target, writer } = &self.members[index].confirmation
+                && records.iter().any(|record| record.id != *writer && target.get_writer_end(record.id) == 0)
+            {
+                self.repeat_confirmation(env, index);
+            }
         }
     }
 }

@@ -1,10 +1,13 @@
 use zroute_table::{OwnerIndex, OwnerVisibility};
 
-use super::ReplicaEvent;
+use super::{Confirmation, ReplicaEvent};
 use crate::durations::FLOOD_GRACE;
 use crate::fixture::{
     FIRST_VERSION, Fixture, START, WRITER, create_coverage, create_entry, create_head, create_transaction,
+    create_writer_record,
 };
+use crate::identity::dots::WriterId;
+use crate::identity::lineage::WriterRecord;
 use crate::state::{Class, Liveness};
 
 fn apply_transaction(Fixture { env, replicas, .. }: &mut Fixture, index: OwnerIndex, offset: u64) {
@@ -18,12 +21,20 @@ fn create_answered_owner() -> (Fixture, OwnerIndex) {
     let index = fixture.add_peer();
     fixture.replicas.mark_alive(&mut fixture.env, index, START);
     assert_eq!(fixture.replicas.poll_event(), Some(ReplicaEvent::ConfirmationNeeded { index, valid_from: START }));
-    fixture.replicas.accept_head(&mut fixture.env, index, create_head(1));
+    fixture.replicas.accept_head(&mut fixture.env, index, create_head(1), START);
     (fixture, index)
 }
 
 fn get_answer(fixture: &Fixture, index: OwnerIndex) -> (OwnerVisibility, usize) {
     (fixture.replicas.get_table().get_owner_visibility(index), fixture.replicas.count_incomplete_owners())
+}
+
+#[test]
+fn owner_is_asked_again_if_a_writer_follows_its_uncovered_answer() {
+    let (Fixture { mut env, mut replicas, .. }, index) = create_answered_owner();
+    let (id, parent, added) = (WriterId(8), Some(WRITER), create_coverage(0));
+    replicas.add_writers(&mut env, index, &[WriterRecord { id, start: 2000, parent, added, ..create_writer_record() }]);
+    assert_eq!(replicas[index].confirmation, Confirmation::Asking);
 }
 
 #[test]

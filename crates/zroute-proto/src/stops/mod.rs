@@ -119,7 +119,7 @@ impl StopTracker {
     /// Handles a heartbeat that names another summary than its owner's previous one.
     pub(crate) fn handle_update(&mut self, cx: &mut Context<'_>, update: SummaryUpdate) {
         let grace = (update.unchanged_until + STOP_TIMEOUT).saturating_sub(cx.env.now).max(MIN_STOP_GRACE);
-        self.get_owner_mut(update.index).add_summary(update.summary, cx.run_time + grace);
+        self.get_owner_mut(update.index).add_summary(update.summary, cx.env.now, cx.run_time + grace);
         self.check_owner(cx, update.index);
     }
 
@@ -130,7 +130,7 @@ impl StopTracker {
 
     fn check_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
         let (stops, member) = (&mut self.owners[index], &cx.replicas[index]);
-        let mut deadline = stops.remove_covered_summaries(&member.replica.history);
+        let mut deadline = stops.remove_covered_summaries(&member.replica.history, member.answer_time);
         if !member.is_alive() && deadline.take_if(|deadline| *deadline <= cx.run_time).is_some() {
             // Its return needs a confirmation, which covers these stops.
             stops.clear_summaries();

@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::history::find_complete_end;
 use crate::identity::dots::Dot;
 use crate::identity::history::History;
+use crate::timers::Time;
 use crate::wire::{StopOrigin, Summary};
 
 /// Beyond this many uncovered summaries, each replaces the last one and takes over its deadline.
@@ -24,6 +25,7 @@ struct PendingSummary {
     /// `None` if only its tag has arrived. A later summary then has to be covered.
     summary: Option<Summary>,
     deadline: Duration,
+    arrived_at: Time,
 }
 
 #[derive(Debug, Default)]
@@ -56,10 +58,10 @@ impl ReplicaStops {
         }
     }
 
-    pub(super) fn add_summary(&mut self, summary: Option<Summary>, deadline: Duration) {
+    pub(super) fn add_summary(&mut self, summary: Option<Summary>, arrived_at: Time, deadline: Duration) {
         match self.pending.get_mut(MAX_PENDING_SUMMARIES - 1) {
-            Some(last) => last.summary = summary,
-            None => self.pending.push(PendingSummary { summary, deadline }),
+            Some(last) => (last.summary, last.arrived_at) = (summary, arrived_at),
+            None => self.pending.push(PendingSummary { summary, deadline, arrived_at }),
         }
     }
 
@@ -74,8 +76,9 @@ impl ReplicaStops {
             && !std::mem::take(&mut self.orphaned).is_empty()
     }
 
-    /// Removes each summary that `replica` covers, and the earlier ones of its process. Returns the first deadline that remains.
-    pub(super) fn remove_covered_summaries(&mut self, replica: &History) -> Option<Duration> {
+    /// Removes each summary that `replica` covers, the earlier ones of its process, and those of earlier processes that
+    /// have arrived before the owner's `answer_time`. Returns the first deadline that remains.
+    pub(super) fn remove_covered_summaries(&mut self, replica: &History, answer_time: Time) -> Option<Duration> {
         let mut position = 0;
         while let Some(&PendingSummary { summary, .. }) = self.pending.get(position) {
             position += 1;
@@ -86,9 +89,11 @@ impl ReplicaStops {
             }
         }
         let is_missing = |summary: Summary| is_of_live_boot(&summary, replica) && !has_all_dots(&summary, replica);
-        self.orphaned.retain(|orphan| orphan.summary.is_none_or(is_missing));
-        if self.orphaned.len() > MAX_PENDING_SUMMARIES {
-            self.orphaned = vec![PendingSummary { summary: None, ..self.orphaned[0] }];
+        self.orphaned.retain(|orphan| orphan.arrived_at >= answer_time && orphan.summary.is_none_or(is_missing));
+        if let [first, .., last] = self.orphaned[..]
+            && self.orphaned.len() > MAX_PENDING_SUMMARIES
+        {
+            self.orphaned = vec![PendingSummary { summary: None, deadline: first.deadline, ..last }];
         }
         let deadline = self.orphaned.iter().chain(self.pending.first()).map(|pending| pending.deadline).min();
         if deadline.is_none() {

@@ -116,7 +116,7 @@ impl Synchronizer {
                 }
                 self.open_queries.remove(&index);
                 self.request_fetch(cx, index, &head.coverage, MERGE_GRACE, None);
-                cx.replicas.accept_head(cx.env, index, head);
+                cx.replicas.accept_head(cx.env, index, head, given_after);
             }
         }
     }

@@ -31,6 +31,8 @@ const MAX_RECORD_LINKS: usize = 4 * MAX_LINKS;
 
 /// Two copies of one memory must choose different incarnations, which both keep their order among other processes.
 const MAX_INCARNATION_STEP: u64 = 1 << 20;
+/// A process's sequences stay below the Unix time in microseconds, from which its successor starts.
+const MAX_SEQUENCE_STEP: u64 = 1 << 10;
 /// Other processes that a record names. Among more live ones, it takes longer until two records name each other.
 const MAX_SUPERSEDED_PROCESSES: usize = 16;
 
@@ -207,7 +209,9 @@ impl Topology {
         }
         pacing.clear_change(Some(cx.env.now));
         self.own_record.is_outdated = false;
-        let sequence = member.record.sequence + 1;
+        // Two copies of one memory issue equally many records, and peers exchange none with equal sequences.
+        let link_hash = links.iter().fold(0, |hash, link| hash_pair(hash ^ u64::from(link.is_working), link.id.0));
+        let sequence = member.record.sequence + 1 + link_hash % MAX_SEQUENCE_STEP;
         let uptime_s = (cx.env.now - cx.env.started_at).as_secs().try_into().unwrap_or(u8::MAX);
         let record = LinkRecord { links, region_distance, sequence, uptime_s, ..LinkRecord::clone(&member.record) };
         self.members.replace_record(cx.env.own_index, record.into());

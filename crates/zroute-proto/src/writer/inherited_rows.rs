@@ -5,6 +5,7 @@
 
 use super::{Context, LocalWriter};
 use crate::environment::Environment;
+use crate::identity::lineage::WriterRecord;
 use crate::replicas::ReplicaStore;
 
 /// What a process knows of the changes that its disk may lack.
@@ -30,16 +31,26 @@ impl LocalWriter {
         cx.replicas.get_table_writers_mut().min_verified_version = version;
     }
 
-    /// Extends a pending verification to the writers that a merge has brought, whose clocks may have been ahead.
-    pub(super) fn mark_merged_rows_unverified(cx: &mut Context<'_>) {
+    /// Extends a pending verification to the writers that a merge has brought, whose clocks may have been ahead. A writer
+    /// that follows one of this table is of a copy or an abandoned run, and no row is inherited from it.
+    pub(super) fn mark_merged_rows_unverified(&self, cx: &mut Context<'_>) {
         let (history, writers) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_table_writers());
-        let records = history.get_lineage().iter_records();
-        let inherited = records
-            .filter(|record| record.boot_id == history.get_live_boot_id() && record.table_id != writers.table_id);
-        if writers.min_verified_version > 0 {
-            let version = inherited.map(|record| record.start + 1).fold(writers.min_verified_version, u64::max);
-            cx.replicas.get_table_writers_mut().min_verified_version = version;
-        }
+        let (lineage, version) = (history.get_lineage(), writers.min_verified_version);
+        let is_own = |record: &WriterRecord| {
+            record.table_id == writers.table_id || self.continuity.is_former_table(record.table_id)
+        };
+        let follows_own = |record: &WriterRecord| {
+            lineage
+                .compute_past(record.id)
+                .iter_ranges()
+                .filter_map(|range| lineage.find_record(range.writer))
+                .any(is_own)
+        };
+        let later = lineage.iter_records().filter(|record| version > 0 && record.start >= version);
+        let inherited = later
+            .filter(|record| record.boot_id == history.get_live_boot_id() && !is_own(record) && !follows_own(record));
+        let version = inherited.map(|record| record.start + 1).fold(version, u64::max);
+        cx.replicas.get_table_writers_mut().min_verified_version = version;
     }
 
     /// Returns the value for the next writer's record, which is 0 unless some writer is unverified.

@@ -4,6 +4,7 @@
 //! the staging limit are loaded into the table. A transfer that ends without its last reply has no effect, since its
 //! pages may hold a part of a transaction.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Context, LocalWriter, WriterEvent};
@@ -304,7 +305,7 @@ impl LocalWriter {
         let has_reused_dots = drops_rows
             || has_unassigned_dots(cx, &snapshot, &new_dots)
             || (self.continuity.may_be_restored()
-                && has_writer_after(cx, &snapshot, self.continuity.get_min_unverified_version()));
+                && has_writer_after(cx, &snapshot, &new_dots, self.continuity.get_min_unverified_version()));
         if has_reused_dots && !(has_all_rows && self.recovery.scope == RecoveryScope::AllRows) {
             self.discard_recovery_pages(cx);
             if !self.continuity.may_be_restored() {
@@ -337,7 +338,7 @@ impl LocalWriter {
             );
             self.identity.repairs = repairs;
         }
-        Self::mark_merged_rows_unverified(cx);
+        self.mark_merged_rows_unverified(cx);
         self.end_writer(cx, false);
         self.writer_events.push_back(WriterEvent::Merged);
         self.announce_dots(cx, new_dots);
@@ -359,12 +360,16 @@ fn has_unassigned_dots(cx: &Context<'_>, snapshot: &Snapshot, new_dots: &DotSet)
     })
 }
 
-/// Returns whether `snapshot` has a new writer whose base has a dot of this node's table from `min_version` on.
-fn has_writer_after(cx: &Context<'_>, snapshot: &Snapshot, min_version: u64) -> bool {
+/// Returns whether a writer of the `new_dots` of `snapshot` has a dot of this node's table from `min_version` on in its base.
+fn has_writer_after(cx: &Context<'_>, snapshot: &Snapshot, new_dots: &DotSet, min_version: u64) -> bool {
     let (lineage, writers) =
         (cx.replicas[cx.env.own_index].replica.history.get_lineage(), cx.replicas.get_table_writers());
     let new_records = snapshot.history.records.iter().filter(|record| !lineage.contains(record.id));
-    let mut base_ranges = new_records.flat_map(|record| record.added.iter_ranges());
-    base_ranges
-        .any(|base| writers.assigned.iter().any(|own| own.writer == base.writer && own.end.min(base.end) > min_version))
+    // An earlier merge can have brought a writer of the abandoned run without its last changes.
+    let ids = new_dots.iter_ranges().map(|range| range.writer);
+    let ids = BTreeSet::from_iter(ids.chain(new_records.clone().filter_map(|record| record.parent)));
+    let has_unverified_dot =
+        |base: &DotSet| writers.assigned.iter().any(|own| own.end.min(base.get_writer_end(own.writer)) > min_version);
+    new_records.clone().any(|record| has_unverified_dot(&record.added))
+        || ids.into_iter().any(|id| has_unverified_dot(&lineage.compute_base(id)))
 }

@@ -42,6 +42,8 @@ pub(super) struct Continuity {
     has_reported_restore: bool,
     /// After a break in the series: since when all members have been able to report an abandoned run.
     comparison_start: Option<Time>,
+    /// The ids that this process's table had before the reported restores.
+    former_table_ids: Vec<u64>,
 }
 
 impl Continuity {
@@ -61,6 +63,10 @@ impl Continuity {
         if is_known { self.verified.next_version } else { 0 }
     }
 
+    pub(super) fn is_former_table(&self, table_id: u64) -> bool {
+        self.former_table_ids.contains(&table_id)
+    }
+
     pub(super) fn record_repeat(&mut self, now: Time) {
         self.last_repeat_at = Some(now);
     }
@@ -73,6 +79,7 @@ impl LocalWriter {
         let min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
         let writers = cx.replicas.get_table_writers_mut();
         writers.min_verified_version = min_verified_version;
+        self.continuity.former_table_ids.push(writers.table_id);
         writers.table_id = cx.env.rng.random_range(1..=u64::MAX);
         writers.assigned.clear();
         self.continuity.has_reported_restore = true;

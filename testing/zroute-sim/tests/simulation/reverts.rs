@@ -426,3 +426,165 @@ fn deletes_of_two_keys_under_one_version_unroute_the_row_of_an_abandoned_writer(
     reuse_version_beside_abandoned_writer(delete_keys(5), delete_keys(0))?;
     reuse_version_beside_abandoned_writer(delete_keys(0), delete_keys(5))
 }
+
+/// Without the repair, a peer is drained until it compares its dots with a neighbor that has the undrain.
+#[test]
+fn undrain_under_a_reused_version_arrives_with_the_repaired_rows() -> TestResult {
+    run_scenario(THREE_REGIONS, |simulation| {
+        simulation.commit_write(OWNER, ClientWrite::Drain(true))?;
+        simulation.run_for(seconds(2.0))?;
+        revert_write(simulation, ClientWrite::set_state([2, 3, 4], State::Starting))?;
+        simulation.commit_write(OWNER, ClientWrite::Drain(false))?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.find_row(OWNER, OWNER, 2).is_some())?;
+        simulation.start_instance(OWNER, 5)?;
+        simulation.wait_until(seconds(10.0), |simulation| {
+            simulation.list_hosts().into_iter().all(|host| simulation.find_row(host, OWNER, 5).is_some())
+        })?;
+        for host in simulation.list_hosts() {
+            assert!(!simulation.find_member(host, OWNER).unwrap().is_drained, "n{host} lacks the undrain");
+        }
+        Ok(())
+    })
+}
+
+/// The abandoned run's second writer has the version of the delete in its base, and only a paused host has its last write.
+#[test]
+fn delete_after_a_revert_outlasts_a_late_write_of_a_known_abandoned_writer() -> TestResult {
+    const HOLDER: HostIndex = 0;
+    run_scenario(&[("nrt", 4)], |simulation| {
+        let delete = || ClientWrite::Changes(vec![(0, None)]);
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.commit_write(OWNER, delete())?;
+        simulation.apply_action(Action::Kill(OWNER))?;
+        simulation.apply_action(Action::DeleteTable(OWNER))?;
+        simulation.apply_action(Action::Start(OWNER, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.isolate_hosts(0, &[HOLDER, OWNER])?;
+        simulation.start_instance(OWNER, 0)?;
+        simulation.wait_until(seconds(10.0), |simulation| simulation.find_row(HOLDER, OWNER, 0).is_some())?;
+        simulation.isolate_hosts(1, &[HOLDER])?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.commit_write(OWNER, delete())?;
+        simulation.wait_until(seconds(20.0), |simulation| simulation.find_row(OWNER, OWNER, 2).is_some())?;
+        simulation.run_for(seconds(5.0))?;
+        simulation.heal_paths(1)?;
+        assert!(!simulation.get_routed_keys(HOLDER, OWNER).contains(&0), "the deleted row is routed");
+        Ok(())
+    })
+}
+
+#[test]
+fn reported_revert_keeps_the_rows_of_a_start_that_awaits_a_member_verified() -> TestResult {
+    run_with_vm_generation(|simulation| {
+        simulation.apply_action(Action::Kill(8))?;
+        simulation.restart_agent(OWNER, DiskState::Empty)?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER))?;
+        simulation.start_instance(OWNER, 2)?;
+        revert_write(simulation, ClientWrite::set_state([3], State::Running))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[2, 3], &INITIAL_KEYS, &[]]);
+        Ok(())
+    })
+}
+
+/// It takes over 10 s at the rates of these tests.
+fn create_slow_stop() -> ClientWrite {
+    ClientWrite::Padded { keys: 1..500, state: State::Stopped, padding_bytes: 1000 }
+}
+
+#[test]
+fn summary_of_an_abandoned_run_in_the_socket_buffer_masks_no_confirmed_owner() -> TestResult {
+    let configure = |options: &mut FleetOptions| {
+        (options.has_vm_generation, options.profile.region_bits_per_second) = (true, Some(240_000));
+    };
+    run_configured_scenario(&[("syd", 1), ("nrt", 1)], 4, configure, |simulation| {
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.apply_action(Action::Pause(0))?;
+        simulation.commit_write(OWNER, create_slow_stop())?;
+        simulation.run_for(seconds(1.0))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, OWNER))?;
+        simulation.apply_action(Action::KeepTable(OWNER))?;
+        simulation.restart_agent(OWNER, DiskState::Current)?;
+        simulation.run_for(seconds(20.0))?;
+        simulation.apply_action(Action::Resume(0))?;
+        simulation.run_for(seconds(0.1))?;
+        simulation.wait_until(seconds(10.0), |simulation| {
+            simulation.is_fresh(0) && simulation.find_member(0, OWNER).unwrap().unroutable_reason.is_none()
+        })?;
+        for _ in 0..1000 {
+            simulation.run_for(seconds(0.01))?;
+            assert_eq!(simulation.get_routed_keys(0, OWNER), INITIAL_KEYS, "the owner is masked again");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn merge_of_a_copy_leaves_the_rows_of_a_start_that_awaits_a_member_verified_after_a_revert() -> TestResult {
+    const COPY: HostIndex = 4;
+    for seed in 0..4 {
+        let options = FleetOptions { has_vm_generation: true, ..FleetOptions::new(seed, Topology::new(&[("nrt", 5)])) };
+        let simulation = &mut Simulation::new(&options);
+        simulation.form_fleet(&[0, 1, 2, 3])?;
+        simulation.apply_action(Action::Kill(3))?;
+        simulation.restart_agent(OWNER, DiskState::Empty)?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.is_fresh(OWNER))?;
+        simulation.start_instance(OWNER, 2)?;
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.run_for(seconds(0.1))?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, COPY))?;
+        simulation.start_instance(COPY, 3)?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.get_node(COPY).is_none())?;
+        simulation.run_for(seconds(5.0))?;
+        revert_write(simulation, ClientWrite::set_state([4], State::Running))?;
+        simulation.run_until_converged()?;
+        assert_rows(simulation, OWNER, [&[2, 3, 4], &INITIAL_KEYS, &[]]);
+    }
+    Ok(())
+}
+
+/// The original and the copy can each end with a link to another peer, after equally many link records.
+#[test]
+fn one_of_two_linked_copies_exits() -> TestResult {
+    const COPY: HostIndex = 3;
+    for (original, step) in (0..3).flat_map(|original| (0..24).map(move |step| (original, step))) {
+        let simulation = &mut Simulation::new(&FleetOptions::new(step, Topology::new(&[("lax", 4)])));
+        simulation.form_fleet(&[0, 1, 2])?;
+        simulation.apply_action(Action::SnapshotHost(original))?;
+        simulation.isolate_hosts(0, &[(original + 1 + step as usize % 2) % 3, COPY])?;
+        simulation.run_for(seconds(4.2))?;
+        simulation.apply_action(Action::RestoreSnapshot(original, COPY))?;
+        simulation.run_for(seconds(0.1 * step as f64))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.run_for(seconds(19.0))?;
+        assert_eq!(simulation.get_fence_messages().len(), 1, "both copies of n{original} run, in step {step}");
+    }
+    Ok(())
+}
+
+/// K752. The copy is fenced before host 0 has any of its heartbeats, and the original does not know of the stop.
+#[test]
+#[should_panic(expected = "the stopped row is routed")]
+fn stop_that_a_fenced_copy_hands_over_slowly_ends_its_fresh_route_in_five_seconds() {
+    const COPY: HostIndex = 2;
+    let scenario = |seed| {
+        let mut options = FleetOptions::new(seed, Topology::new(&[("nrt", 2), ("syd", 1)]));
+        (options.has_vm_generation, options.profile.region_bits_per_second) = (true, Some(320_000));
+        let simulation = &mut Simulation::new(&options);
+        simulation.form_fleet(&[0, 1])?;
+        simulation.apply_action(Action::SnapshotHost(OWNER))?;
+        simulation.isolate_hosts(0, &[COPY])?;
+        simulation.apply_action(Action::RestoreSnapshot(OWNER, COPY))?;
+        simulation.commit_write(COPY, create_slow_stop())?;
+        simulation.run_for(seconds(10.0))?;
+        simulation.apply_action(Action::RemoveLinkFault(0))?;
+        simulation.wait_until(seconds(30.0), |simulation| simulation.get_node(COPY).unwrap().is_fenced())?;
+        simulation.run_for(seconds(5.0))?;
+        assert!(!simulation.get_routed_keys(0, OWNER).contains(&1), "the stopped row is routed");
+        TestResult::Ok(())
+    };
+    (0..4).try_for_each(scenario).unwrap();
+}
