@@ -6,14 +6,14 @@ use bytes::Bytes;
 
 use super::pending::PlannedTransaction;
 use super::{Context, LocalWriter, Waiter, WriterEvent};
-use crate::data::change::ChangeIter;
+use crate::data::change::{Change, ChangeIter};
 use crate::data::stream::ChangeStream;
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::event::{DiskError, Event, WriteError};
 use crate::identity::dots::DotSet;
 use crate::limits::{MAX_LIVE_ITEM_BYTES, OWNER_LIVE_RATE};
 use crate::log::{CheckpointWriter, LogContent};
-use crate::state::{Class, Priority};
+use crate::state::Class;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Notice;
 
@@ -21,9 +21,9 @@ use crate::wire::Notice;
 const MIN_COMPACTION_BYTES: usize = 1 << 20;
 /// Interval at which a failed log is rewritten when no write asks for it.
 const RETRY_INTERVAL: Duration = millis(2000);
-/// A larger transaction without a stop is bulk. All owners may write one at once, and the live class, which sends two
-/// copies without flow control, would shed most of them.
-const MAX_ORDINARY_LIVE_CHANGES: u32 = 16;
+/// A transaction that routes more rows is bulk, even if it also has a stop. All owners may write one at once, and the live
+/// class, which sends two copies without flow control, would delay every other change behind them.
+const MAX_LIVE_ROUTABLE_ROWS: usize = 16;
 /// Least time between two announcements of bulk transactions.
 const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
 /// Time that replicas give a bulk transaction to arrive, plus one millisecond per [`BULK_BYTES_PER_MS`].
@@ -277,8 +277,8 @@ impl LocalWriter {
         let versions = transaction.header.get_dots();
         cx.env.counters.committed_changes += versions.end - versions.start;
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
-            && (transaction.header.change_count <= MAX_ORDINARY_LIVE_CHANGES
-                || matches!(Priority::from_transaction(&transaction), Priority::Stop(_)))
+            && (transaction.header.change_count as usize <= MAX_LIVE_ROUTABLE_ROWS
+                || ChangeIter(&transaction.changes).filter(Change::is_routable).count() <= MAX_LIVE_ROUTABLE_ROWS)
             && (is_urgent || self.live_limiter.admit(cx.env.now, OWNER_LIVE_RATE, encoded.len()).is_ok());
         if !is_live {
             self.log.unannounced.0.insert(versions);
