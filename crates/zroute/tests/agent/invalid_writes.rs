@@ -169,6 +169,14 @@ async fn endless_chunked_body_is_refused() {
     assert_eq!(&status_line, b"HTTP/1.1 413");
 }
 
+/// Returns whether the kernel's queues at both ends of the loopback connection `stream` are empty.
+fn is_drained(stream: &TcpStream) -> bool {
+    let ports = [stream.local_addr(), stream.peer_addr()].map(|address| format!(":{:04X} ", address.unwrap().port()));
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let ends = sockets.lines().filter(|line| ports.iter().all(|port| line.contains(port)));
+    ends.filter(|line| line.contains(" 01 00000000:00000000 ")).count() == 2
+}
+
 #[tokio::test]
 async fn stalled_uploads_have_a_bounded_budget_and_block_no_other_write() {
     const BODY_BYTES: usize = 60_000_000;
@@ -179,6 +187,8 @@ async fn stalled_uploads_have_a_bounded_budget_and_block_no_other_write() {
     for _ in 0..3 {
         let mut stream = TcpStream::connect(&agent.status.api_address).await.unwrap();
         stream.write_all(&incomplete_request).await.unwrap();
+        // The rest of an upload would compete with the next one for the budget.
+        wait_until("the agent has read the upload", async || is_drained(&stream)).await;
         uploads.push(stream.into_std().unwrap());
     }
     // The budgets cover two of these bodies, so the third was read only after the second had been refused.
