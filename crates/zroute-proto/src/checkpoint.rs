@@ -9,8 +9,9 @@
 use std::io::Read;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
+use zroute_table::WRITER_ID_LIMIT;
 
 use crate::data::change::validate_changes;
 use crate::data::compression::{BlockWriter, append_block, read_block};
@@ -20,7 +21,7 @@ use crate::data::snapshot::Snapshot;
 use crate::data::stream::{ChangeStream, PrefixValidation, Validation};
 use crate::data::transaction::TransactionHeader;
 use crate::encoding::{decode, encode_into, to_bytes, verify_checksum};
-use crate::identity::dots::{Dot, DotRange, DotSet};
+use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::limits::{MAX_ATOMIC_CHANGES, VERSION_LIMIT};
 use crate::rejection::{InputError, RejectionReason, contain_panic};
 
@@ -60,12 +61,37 @@ pub(crate) struct ShutdownRecord {
     pub shown_dots: Vec<(NodeId, DotSet)>,
 }
 
+/// The owner and the dots of a small transaction. Every change has one, so it is encoded with a single copy.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub owner: NodeId,
+    pub dots: DotRange,
+}
+
+impl Serialize for Origin {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let DotRange { writer, start, end } = self.dots;
+        let words = [self.owner.0, writer.0 + (end - start) * WRITER_ID_LIMIT, start.swap_bytes()];
+        serializer.serialize_bytes(words.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+impl<'de> Deserialize<'de> for Origin {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (&[owner, writer, start], []) = <&[u8]>::deserialize(deserializer)?.as_chunks() else {
+            return Err(de::Error::custom("an origin does not have three words"));
+        };
+        let (writer, start) = (u64::from_le_bytes(writer), u64::from_be_bytes(start));
+        let dots = WriterId(writer % WRITER_ID_LIMIT).get_dots(start..start.saturating_add(writer / WRITER_ID_LIMIT));
+        Ok(Self { owner: NodeId(u64::from_le_bytes(owner)), dots })
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     Transaction {
-        owner: NodeId,
-        first_dot: Dot,
-        change_count: u16,
+        origin: Origin,
         #[serde(skip)]
         changes: Bytes,
     },
@@ -78,8 +104,7 @@ pub(crate) enum Record {
 impl Record {
     /// Returns the record of a transaction, without its changes.
     pub(crate) fn from_transaction(owner: NodeId, dots: DotRange) -> Self {
-        let (first_dot, change_count) = (dots.writer.get_dot(dots.start), (dots.end - dots.start) as u16);
-        Self::Transaction { owner, first_dot, change_count, changes: Bytes::new() }
+        Self::Transaction { origin: Origin { owner, dots }, changes: Bytes::new() }
     }
 
     /// Gives a decoded record its `encoded` changes or the next of `large_transactions`, and validates both.
@@ -89,11 +114,11 @@ impl Record {
         large_transactions: &mut impl Iterator<Item = Bytes>,
     ) -> Result<(), InputError> {
         let is_valid = match self {
-            Self::Transaction { first_dot, change_count, changes, .. } => {
+            Self::Transaction { origin: Origin { dots, .. }, changes } => {
+                let change_count = (dots.end - dots.start) as usize;
                 *changes = encoded;
-                validate_changes(changes, usize::from(*change_count))?;
-                (1..=MAX_ATOMIC_CHANGES).contains(&usize::from(*change_count))
-                    && first_dot.version < VERSION_LIMIT - u64::from(*change_count)
+                validate_changes(changes, change_count)?;
+                (1..=MAX_ATOMIC_CHANGES).contains(&change_count) && dots.end < VERSION_LIMIT
             }
             Self::Page(page) => {
                 page.snapshot.entries = encoded;
@@ -125,6 +150,7 @@ pub(crate) struct FrameBuilder {
 
 impl FrameBuilder {
     /// Appends `record`, whose `changes` are passed apart from it. Returns the size of both.
+    #[inline]
     pub(crate) fn push_record(&mut self, record: &Record, changes: &[u8]) -> usize {
         let previous_bytes = self.count_bytes();
         self.records = encode_into(std::mem::take(&mut self.records), &(record, changes.len()));
@@ -242,7 +268,7 @@ mod tests {
 
     fn read_versions(file: &[u8]) -> Vec<u64> {
         let get_version = |record| match record {
-            Record::Transaction { first_dot, .. } => first_dot.version,
+            Record::Transaction { origin, .. } => origin.dots.start,
             record => panic!("unexpected {record:?}"),
         };
         read_frames([file].into_iter()).flat_map(|frame| frame.records).map(get_version).collect()

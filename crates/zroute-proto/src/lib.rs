@@ -66,6 +66,7 @@ pub use identity::history::HistoryDelta;
 pub use identity::legacy::{LegacyDrain, LegacyEpoch, LegacyState};
 pub use identity::lineage::WriterRecord;
 pub use identity::settings::{SettingEntry, SettingKey};
+pub use identity::tombstones::Tombstones;
 pub use log::change_history::DerivedRecords;
 pub use node::{LeaveError, MemberView, Node, RemoveError, Status};
 pub use propagation::WaitRequest;

@@ -37,6 +37,29 @@ impl<T> OwnerMap<T> {
         self.chunks.get(usize::from(index.0) / CHUNK_LENGTH)?[usize::from(index.0) % CHUNK_LENGTH].as_ref()
     }
 
+    #[inline]
+    pub(crate) fn get_mut(&mut self, index: OwnerIndex) -> Option<&mut T> {
+        self.chunks.get_mut(usize::from(index.0) / CHUNK_LENGTH)?[usize::from(index.0) % CHUNK_LENGTH].as_mut()
+    }
+
+    /// Starts loading the value at `index`, if there is one.
+    #[inline]
+    pub(crate) fn prefetch(&self, index: OwnerIndex) {
+        if let Some(chunk) = self.chunks.get(usize::from(index.0) / CHUNK_LENGTH) {
+            zroute_sys::prefetch_value(&chunk[usize::from(index.0) % CHUNK_LENGTH]);
+        }
+    }
+
+    pub(crate) fn get_or_insert_default(&mut self, index: OwnerIndex) -> &mut T
+    where
+        T: Default,
+    {
+        if self.get(index).is_none() {
+            self.insert(index, T::default());
+        }
+        &mut self[index]
+    }
+
     /// Iterates in ascending order of index.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flat_map(|chunk| chunk.iter().flatten())
@@ -57,6 +80,6 @@ impl<T> Index<OwnerIndex> for OwnerMap<T> {
 
 impl<T> IndexMut<OwnerIndex> for OwnerMap<T> {
     fn index_mut(&mut self, index: OwnerIndex) -> &mut T {
-        self.get_slot_mut(index).as_mut().expect("forgetting a member removes every use of its index")
+        self.get_mut(index).expect("forgetting a member removes every use of its index")
     }
 }

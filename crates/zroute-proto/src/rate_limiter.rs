@@ -17,8 +17,9 @@ pub(crate) struct Rate {
 }
 
 impl Rate {
-    fn to_duration(self, amount: u64) -> Duration {
-        Duration::from_nanos(amount * 1_000_000_000 / self.per_second.max(1))
+    #[inline]
+    fn to_nanoseconds(self, amount: u64) -> u64 {
+        amount * 1_000_000_000 / self.per_second.max(1)
     }
 }
 
@@ -28,23 +29,31 @@ pub(crate) struct RateLimiter {
     full_at_ns: u64,
 }
 
+#[inline]
+fn convert_to_nanoseconds(time: Time) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 impl RateLimiter {
-    fn get_debt(self, now: Time) -> Duration {
-        Time::from_nanos(self.full_at_ns).saturating_sub(now)
+    #[inline]
+    fn get_debt_ns(self, now: Time) -> u64 {
+        self.full_at_ns.saturating_sub(convert_to_nanoseconds(now))
     }
 
-    fn add_debt(&mut self, now: Time, cost: Duration) {
-        self.full_at_ns = (now + self.get_debt(now) + cost).as_nanos().try_into().unwrap_or(u64::MAX);
+    #[inline]
+    fn add_debt(&mut self, now: Time, cost_ns: u64) {
+        self.full_at_ns = self.full_at_ns.max(convert_to_nanoseconds(now)).saturating_add(cost_ns);
     }
 
     /// Takes `amount` from the bucket, or returns the time until it can. A full bucket admits any amount.
+    #[inline]
     pub(crate) fn admit(&mut self, now: Time, rate: Rate, amount: usize) -> Result<(), Duration> {
-        let (debt, cost) = (self.get_debt(now), rate.to_duration(amount as u64));
-        let excess = (debt + cost).saturating_sub(rate.to_duration(rate.burst)).min(debt);
-        if !excess.is_zero() {
-            return Err(excess);
+        let (debt_ns, cost_ns) = (self.get_debt_ns(now), rate.to_nanoseconds(amount as u64));
+        let excess_ns = debt_ns.saturating_add(cost_ns).saturating_sub(rate.to_nanoseconds(rate.burst)).min(debt_ns);
+        if excess_ns > 0 {
+            return Err(Duration::from_nanos(excess_ns));
         }
-        self.add_debt(now, cost);
+        self.add_debt(now, cost_ns);
         Ok(())
     }
 }
@@ -61,13 +70,13 @@ impl MemberLimiters {
 
     /// Takes `amount` for work that is already done, even from an empty bucket.
     pub(crate) fn charge(&mut self, now: Time, rate: Rate, member: Option<NodeId>, amount: usize) {
-        self.get_limiter(now, member).add_debt(now, rate.to_duration(amount as u64));
+        self.get_limiter(now, member).add_debt(now, rate.to_nanoseconds(amount as u64));
     }
 
     fn get_limiter(&mut self, now: Time, member: Option<NodeId>) -> &mut RateLimiter {
         // A full bucket equals a new one, so only the members that were charged recently take memory.
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, limiter| !limiter.get_debt(now).is_zero());
+            self.0.retain(|_, limiter| limiter.get_debt_ns(now) > 0);
             self.0.shrink_to(2 * self.0.len());
             self.0.reserve(self.0.len() + MIN_SPARE_LIMITERS);
         }

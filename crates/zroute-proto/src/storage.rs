@@ -115,10 +115,11 @@ impl StorageBudget {
 
     /// Returns the part of `capacity` that is open to all owners, and one owner's fair share. With a receiver's
     /// margin, that part and all shares together fit in `capacity`.
+    #[inline]
     fn divide_capacity(&self, limit: usize, capacity: usize) -> (usize, usize) {
         let capacity = capacity / 5 * 4;
         let open = limit.min(capacity - capacity / HEADROOM_DIVISOR);
-        (open, limit.min(capacity - open) / self.member_count)
+        (open, limit.min(capacity - open) / self.member_count.max(1))
     }
 
     /// Returns what to reserve before a write that adds `added`. A reservation has the working space for one commit of all of it.
@@ -137,6 +138,7 @@ impl StorageBudget {
     }
 
     /// Returns the limit that the owner would exceed if it grew by `added`.
+    #[inline]
     pub(crate) fn find_excess(&self, role: Role, added: Usage) -> Option<Excess> {
         let grown = self.with_owner_usage(self.owner + added);
         // The percentages of the configured limits and of the capacity's parts. A receiver may count other members, and lay
@@ -153,23 +155,24 @@ impl StorageBudget {
             Role::Owner => ((grown.table_rows, grown.live_bytes), (self.max_table_rows, self.max_table_bytes)),
             _ => ((grown.owner.row_count, grown.owner.estimate_table_bytes()), (usize::MAX, usize::MAX)),
         };
-        let (open_rows, row_share) = self.divide_capacity(max_rows, MAX_ROWS);
-        let (open_bytes, byte_share) = self.divide_capacity(max_bytes, self.get_row_capacity());
+        let divide_rows = || self.divide_capacity(max_rows, MAX_ROWS);
+        let divide_bytes = || self.divide_capacity(max_bytes, self.get_row_capacity());
+        let (open_rows, open_bytes) = (divide_rows().0, divide_bytes().0);
         let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0);
-        let exceeds_row_share = adds_rows && grown.owner.row_count > add_margin(row_share);
-        let exceeds_byte_share = adds_bytes && grown.owner.estimate_table_bytes() > add_margin(byte_share);
-        let (limits_rows, limits_bytes) =
-            if role == Role::Owner { (exceeds_row_share, exceeds_byte_share) } else { (adds_rows, adds_bytes) };
-        let limits = [
-            ("owner rows", adds_rows, grown.owner.row_count, scale_limit(MAX_OWNER_ROWS)),
-            ("owner bytes", adds_bytes, grown.owner.byte_count, scale_limit(MAX_OWNER_BYTES)),
-            ("table rows", limits_rows, row_count, scale_limit(self.max_table_rows)),
-            ("table bytes", limits_bytes, byte_count, scale_limit(self.max_table_bytes)),
-            ("table rows", exceeds_row_share, grown.table_rows, add_margin(open_rows)),
-            ("table space", exceeds_byte_share, grown.live_bytes, add_margin(open_bytes)),
-        ];
-        let is_exceeded = |&(_, applies, total, limit): &(_, bool, usize, usize)| applies && total > limit;
-        limits.into_iter().find(is_exceeded).map(|(budget, _, total, limit)| Excess { budget, total, limit })
+        let exceeds_row_share = || adds_rows && grown.owner.row_count > add_margin(divide_rows().1);
+        let exceeds_byte_share = || adds_bytes && grown.owner.estimate_table_bytes() > add_margin(divide_bytes().1);
+        // Each received transaction is checked, so a share is computed only if a total is above its limit.
+        let check = |budget, total, limit| (total > limit).then_some(Excess { budget, total, limit });
+        let limits_rows = |_: &Excess| if role == Role::Owner { exceeds_row_share() } else { adds_rows };
+        let limits_bytes = |_: &Excess| if role == Role::Owner { exceeds_byte_share() } else { adds_bytes };
+        (check("owner rows", grown.owner.row_count, scale_limit(MAX_OWNER_ROWS)).filter(|_| adds_rows))
+            .or_else(|| {
+                check("owner bytes", grown.owner.byte_count, scale_limit(MAX_OWNER_BYTES)).filter(|_| adds_bytes)
+            })
+            .or_else(|| check("table rows", row_count, scale_limit(self.max_table_rows)).filter(limits_rows))
+            .or_else(|| check("table bytes", byte_count, scale_limit(self.max_table_bytes)).filter(limits_bytes))
+            .or_else(|| check("table rows", grown.table_rows, add_margin(open_rows)).filter(|_| exceeds_row_share()))
+            .or_else(|| check("table space", grown.live_bytes, add_margin(open_bytes)).filter(|_| exceeds_byte_share()))
     }
 }
 

@@ -74,6 +74,15 @@ pub fn prefetch_address<T>(address: *const T) {
     }
 }
 
+/// Starts loading every cache line of `value`.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    const CACHE_LINE_BYTES: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_address(start.wrapping_add(offset)));
+    prefetch_address(start.wrapping_add(size_of::<T>().saturating_sub(1)));
+}
+
 /// Fixes the sizes from which glibc maps a block separately and trims a heap. Call it before any thread is spawned.
 #[cfg_attr(not(target_env = "gnu"), expect(unused_variables, reason = "other allocators have no such thresholds"))]
 pub fn set_malloc_thresholds(mmap_threshold_bytes: i32, trim_threshold_bytes: i32) {

@@ -73,4 +73,4 @@ pub use row::{
 #[doc(hidden)]
 pub use shared_memory::interruption::interrupt_after_stores;
 pub use visibility::OwnerVisibility;
-pub use writer::{GapApps, OwnerInfo, RowCursor, Writer};
+pub use writer::{GapApps, OwnerInfo, RowCursor, RowSlot, UpcomingChange, Writer};

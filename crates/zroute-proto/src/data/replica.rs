@@ -5,7 +5,7 @@
 //! as [siblings](super::siblings).
 
 use smallvec::SmallVec;
-use zroute_table::{OwnerIndex, Row, RowSummary, Standing};
+use zroute_table::{OwnerIndex, Row, RowSlot, RowSummary, Standing};
 
 use super::change::Change;
 use super::label::NodeId;
@@ -88,6 +88,7 @@ impl Replica {
     }
 
     /// Returns the number of tombstones, settings and siblings beyond each key's first, which the table's rows do not bound.
+    #[inline]
     pub(crate) fn count_extra_entries(&self) -> usize {
         self.history.count_entries() + self.siblings.count_entries() - self.siblings.count_keys()
     }
@@ -111,8 +112,8 @@ impl Replica {
         if self.history.is_deleted(change.id, dot) {
             return;
         }
-        let (previous, write_dot) =
-            (store.get_table(self.index).get_row_summary(self.index, change.id), change.get_write_dot(dot));
+        let slot = store.get_table(self.index).find_row(self.index, change.id);
+        let (previous, write_dot) = (store.get_table(self.index).get_slot_summary(slot), change.get_write_dot(dot));
         let is_superseded = |previous: Dot| {
             if previous.writer == dot.writer {
                 previous.version < dot.version
@@ -127,16 +128,17 @@ impl Replica {
         let standing = change.get_standing(self.history.get_standing(change.id, dot, write_dot));
         let Some(row) = change.to_row(self.owner, dot, standing) else { return };
         self.account_replacement(previous, Some(row.summarize()));
-        self.store_row(store, &row);
+        self.store_row(store, slot, &row);
     }
 
     fn apply_delete(&mut self, store: &mut Store, dot: Dot, id: &str) {
         self.history.insert_delete(dot, id);
-        match store.get_table(self.index).get_row_summary(self.index, id) {
+        let slot = store.get_table(self.index).find_row(self.index, id);
+        match store.get_table(self.index).get_slot_summary(slot) {
             _ if self.siblings.contains(id) => self.update_key(store, id, |_| {}),
             Some(previous) if self.history.get_lineage().is_before(previous.into(), dot) => {
                 self.account_replacement(Some(previous), None);
-                store.write_row(self.index, id, None);
+                store.write_slot(slot, id, None);
             }
             Some(_) => self.update_key(store, id, |_| {}),
             None => {}
@@ -145,9 +147,9 @@ impl Replica {
 
     /// Writes the table's row of a key, and keeps it withdrawn if it must stay so.
     #[inline]
-    pub(super) fn store_row(&mut self, store: &mut Store, row: &Row<'_>) {
+    pub(super) fn store_row(&mut self, store: &mut Store, slot: RowSlot, row: &Row<'_>) {
         let withdrawal = self.withdrawals.is_some().then(|| self.inherit_withdrawal(store, row)).flatten();
-        store.write_row(self.index, row.id, Some(row));
+        store.write_slot(slot, row.id, Some(row));
         if let Some(reason) = withdrawal {
             self.withdraw_stored_row(store, row.id, reason);
         }

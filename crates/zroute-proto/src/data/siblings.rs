@@ -229,7 +229,7 @@ impl Replica {
         if has_content {
             store.set_standing(self.index, id, standing)
         } else {
-            self.store_row(store, &row)
+            self.store_row(store, store.get_table(self.index).find_row(self.index, row.id), &row)
         }
         true
     }

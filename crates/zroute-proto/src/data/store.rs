@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zroute_table::{CapacityError, OwnerIndex, Row, Standing, State, Withdrawal, Writer};
+use zroute_table::{CapacityError, OwnerIndex, Row, RowSlot, Standing, State, UpcomingChange, Withdrawal, Writer};
 
 use super::change::Change;
 use super::change_history::ChangeRecorder;
@@ -222,10 +222,13 @@ impl Store {
     }
 
     /// Overlaps the cache misses of changes that are about to be applied.
-    pub(crate) fn prefetch_changes<'a>(&self, changes: impl Iterator<Item = (OwnerIndex, Change<'a>)> + Clone) {
-        self.table.prefetch_rows(changes.clone().map(|(owner, change)| (owner, change.id)));
-        let contents = changes.filter_map(|(_, change)| change.content);
-        self.table.prefetch_texts(contents.map(|content| (content.app, content.metadata)));
+    #[inline]
+    pub(crate) fn prefetch_changes<'a>(&self, changes: impl Iterator<Item = (OwnerIndex, Change<'a>)>) {
+        self.table.prefetch_changes(changes.map(|(owner, Change { id, content })| UpcomingChange {
+            owner,
+            id,
+            text: content.map(|content| (content.app, content.metadata)),
+        }));
     }
 
     /// Reserves the space for one of many changes that need not be atomic. It may commit the earlier ones, which frees
@@ -250,17 +253,21 @@ impl Store {
     }
 
     /// Upserts `row`, or deletes `id` if it is `None`.
-    #[inline]
     pub(crate) fn write_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
-        if let Some(mut recorder) = self.recorder.take() {
-            recorder.record_change(self.get_table(owner), owner, id, row);
-            self.recorder = Some(recorder);
+        self.write_slot(self.get_table(owner).find_row(owner, id), id, row);
+    }
+
+    /// Like [`Self::write_row`], with the `slot` of `id` in [`Self::get_table`].
+    #[inline]
+    pub(crate) fn write_slot(&mut self, slot: RowSlot, id: &str, row: Option<&Row<'_>>) {
+        let owner = slot.get_owner();
+        let overflow = self.overflow.as_mut().filter(|overflow| overflow.owner == owner);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.record_change(overflow.as_ref().map_or(&self.table, |overflow| &overflow.table), slot, id, row);
         }
-        let Some(overflow) = self.overflow.as_mut().filter(|overflow| overflow.owner == owner) else {
-            return self.write_table_row(owner, id, row);
-        };
+        let Some(overflow) = overflow else { return self.write_table_slot(slot, id, row) };
         overflow.changed_ids.insert(id.into());
-        store_row(&mut overflow.table, owner, id, row);
+        overflow.table.write_slot(slot, row);
         if let Some(reason) = find_withdrawal_reason(row.map_or(Change::new(id, None), |row| (*row).into())) {
             self.table.withdraw_row(owner, id, reason);
         } else if let Some(row) = row.filter(|row| row.standing != Standing::Current) {
@@ -292,13 +299,17 @@ impl Store {
     }
 
     /// Like [`Self::write_row`], but always in the table that lookups read.
-    #[inline]
     pub(crate) fn write_table_row(&mut self, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
+        self.write_table_slot(self.table.find_row(owner, id), id, row);
+    }
+
+    #[inline]
+    fn write_table_slot(&mut self, slot: RowSlot, id: &str, row: Option<&Row<'_>>) {
         if let Some(captured) = &mut self.captured {
-            captured.push_change(id, self.table.get_row(owner, id).map(|row| row.app), row);
+            captured.push_change(id, self.table.get_slot_row(slot).map(|row| row.app), row);
         }
-        self.preserve_pinned_row(owner, id);
-        store_row(&mut self.table, owner, id, row);
+        self.preserve_pinned_row(slot.get_owner(), id);
+        self.table.write_slot(slot, row);
     }
 
     /// Copies the table's row of `id` into the views that have it, before it changes.
@@ -319,13 +330,6 @@ pub(crate) fn find_withdrawal_reason(replacement: Change<'_>) -> Option<Withdraw
             (!replacement.is_routable()).then_some(Withdrawal::Failure)
         }
         _ => Some(Withdrawal::Stop),
-    }
-}
-
-fn store_row(table: &mut Writer, owner: OwnerIndex, id: &str, row: Option<&Row<'_>>) {
-    match row {
-        Some(row) => table.upsert_row(owner, row),
-        None => table.delete_row(owner, id),
     }
 }
 

@@ -73,7 +73,7 @@ impl Flooder {
         self.bulk_received_at
     }
 
-    pub(crate) fn drain_live_stops(&mut self) -> impl Iterator<Item = (OwnerIndex, Dot)> {
+    pub(crate) fn drain_live_stops(&mut self) -> std::vec::Drain<'_, (OwnerIndex, Dot)> {
         self.live_stops.drain(..)
     }
 

@@ -7,7 +7,7 @@
 //! Deletes after a merge of histories do not count against the tombstones before it. Dropping one of those would make
 //! conflicts of the other history's rows, long after the merge has shown that they are none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -15,16 +15,25 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::dots::{Dot, DotSet, WriterId, deserialize_version};
 use super::lineage::Lineage;
+use super::tombstones::Tombstones;
 use crate::encoding::HashMap;
+use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// With more deletes in one history, the rows of a concurrent one are conflicts even if their keys differ.
 pub const KEPT_TOMBSTONE_COUNT: usize = 64;
-/// Up to this many tombstones are searched without an index.
-const MAX_UNINDEXED_COUNT: usize = 4 * KEPT_TOMBSTONE_COUNT;
+/// Up to this many tombstones are searched without an index. The deletes of one commit alone do not need it.
+const MAX_UNINDEXED_COUNT: usize = MAX_ATOMIC_CHANGES + 2 * KEPT_TOMBSTONE_COUNT;
 
 /// The hash of a deleted instance id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct KeyHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Serialize for KeyHash {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // Postcard writes the same eight bytes as for a fixed integer, with one copy instead of eight.
+        serializer.serialize_f64(f64::from_bits(self.0))
+    }
+}
 
 impl KeyHash {
     /// Hashes an instance id.
@@ -45,12 +54,12 @@ pub struct WriterDeletes {
     #[serde(deserialize_with = "deserialize_version")]
     pub replacement: u64,
     /// The key of each delete, by version.
-    pub tombstones: BTreeMap<u64, KeyHash>,
+    pub tombstones: Tombstones,
 }
 
 impl WriterDeletes {
     fn iter_tombstones(&self) -> impl Iterator<Item = (Dot, KeyHash)> {
-        self.tombstones.iter().map(|(version, key)| (self.writer.get_dot(*version), *key))
+        self.tombstones.iter().map(|(version, key)| (self.writer.get_dot(version), key))
     }
 }
 
@@ -59,7 +68,7 @@ type TombstoneIndex = HashMap<KeyHash, SmallVec<[Dot; 1]>>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Deletes {
     /// In ascending order of writer id.
-    writers: Vec<WriterDeletes>,
+    writers: SmallVec<[WriterDeletes; 1]>,
     tombstone_count: usize,
     /// No tombstone has a higher version.
     highest_version: u64,
@@ -121,13 +130,16 @@ impl Deletes {
         }
     }
 
+    /// Starts loading what a delete of `writer` reads.
+    #[inline]
+    pub(crate) fn prefetch_tombstones(&self, writer: WriterId) {
+        self.find_writer(writer).inspect(|deletes| deletes.tombstones.prefetch_ends());
+    }
+
     pub(crate) fn insert_tombstone(&mut self, dot: Dot, key: KeyHash) {
-        let std::collections::btree_map::Entry::Vacant(entry) =
-            self.get_or_insert_writer(dot.writer).tombstones.entry(dot.version)
-        else {
+        if !self.get_or_insert_writer(dot.writer).tombstones.insert(dot.version, key) {
             return;
-        };
-        entry.insert(key);
+        }
         (self.tombstone_count, self.highest_version) =
             (self.tombstone_count + 1, self.highest_version.max(dot.version));
         if let Some(index) = &mut self.index {
@@ -181,8 +193,8 @@ impl Deletes {
     pub(crate) fn copy_unseen(&self, seen: &DotSet) -> Vec<WriterDeletes> {
         let copy_writer = |deletes: &WriterDeletes| {
             let unseen =
-                deletes.tombstones.iter().filter(|(version, _)| !seen.contains(deletes.writer.get_dot(**version)));
-            WriterDeletes { tombstones: unseen.map(|(version, key)| (*version, *key)).collect(), ..*deletes }
+                deletes.tombstones.iter().filter(|(version, _)| !seen.contains(deletes.writer.get_dot(*version)));
+            WriterDeletes { tombstones: unseen.collect(), ..*deletes }
         };
         self.writers.iter().map(copy_writer).collect()
     }
@@ -191,6 +203,7 @@ impl Deletes {
     ///
     /// `get_complete_end` returns the version below which the replica has seen all that a writer had seen. Above it, a
     /// row that a tombstone ends can still arrive.
+    #[inline]
     pub(crate) fn drop_surplus(
         &mut self,
         lineage: &Lineage,
@@ -210,16 +223,19 @@ impl Deletes {
         let counts = SmallVec::<[_; 4]>::from_iter(counts.filter(|(_, count)| *count > 0));
         for deletes in self.writers.iter_mut().filter(|deletes| !deletes.tombstones.is_empty()) {
             let (complete_end, line_start) = (get_complete_end(deletes.writer), lineage.get_line_start(deletes.writer));
-            while let Some((&version, &key)) = deletes.tombstones.first_key_value() {
-                let dot = deletes.writer.get_dot(version);
-                let later_writers = counts.iter().filter(|(id, _)| {
-                    *id != dot.writer && lineage.get_line_start(*id) == line_start && lineage.is_before_writer(dot, *id)
-                });
-                let later_count = deletes.tombstones.len() - 1 + later_writers.map(|(_, count)| count).sum::<usize>();
-                if version >= complete_end || later_count < kept_count {
-                    break;
-                }
-                deletes.tombstones.pop_first();
+            loop {
+                let (writer, own_count) = (deletes.writer, deletes.tombstones.len());
+                let is_surplus = |version| {
+                    let later_writers = counts.iter().filter(|(id, _)| {
+                        *id != writer
+                            && lineage.get_line_start(*id) == line_start
+                            && lineage.is_before_writer(writer.get_dot(version), *id)
+                    });
+                    version < complete_end
+                        && own_count - 1 + later_writers.map(|(_, count)| count).sum::<usize>() >= kept_count
+                };
+                let Some((version, key)) = deletes.tombstones.pop_first_if(is_surplus) else { break };
+                let dot = writer.get_dot(version);
                 (deletes.forgotten, has_risen) = (deletes.forgotten.max(version), true);
                 self.tombstone_count -= 1;
                 if let Some(std::collections::hash_map::Entry::Occupied(mut entry)) =
@@ -231,6 +247,7 @@ impl Deletes {
                     }
                 }
             }
+            deletes.tombstones.shrink_storage();
         }
         self.index.take_if(|_| self.tombstone_count <= MAX_UNINDEXED_COUNT / 2);
         has_risen

@@ -147,6 +147,14 @@ impl DotSet {
         self.get_writer_ranges(writer).last().map_or(0, |range| range.end as u64)
     }
 
+    /// Returns whether the set has a dot of `writer`.
+    #[inline]
+    pub(crate) fn has_writer(&self, writer: WriterId) -> bool {
+        let ranges = self.0.get_ranges();
+        let first = ranges.get(ranges.partition_point(|range| range.start < writer.get_dot(0).pack()));
+        first.is_some_and(|range| Dot::unpack(range.start).writer == writer)
+    }
+
     /// Returns the dots of `writer`.
     pub(crate) fn select_writer(&self, writer: WriterId) -> Self {
         Self(self.get_writer_ranges(writer).iter().cloned().collect())

@@ -49,11 +49,12 @@ impl HistoryDelta {
     /// Returns whether it is within the limits, and names only dots of `seen`.
     pub(crate) fn is_valid(&self, seen: &DotSet) -> bool {
         let are_deletes_seen = |deletes: &WriterDeletes| {
-            let is_seen = |version: &u64| seen.contains(deletes.writer.get_dot(*version));
+            let is_seen = |version: u64| seen.contains(deletes.writer.get_dot(version));
             // An earlier release may know only a bound on its deletes.
             let registers = [deletes.forgotten, deletes.replacement];
-            (deletes.writer == WriterId::LEGACY || registers.iter().all(|version| *version == 0 || is_seen(version)))
-                && deletes.tombstones.keys().all(is_seen)
+            (deletes.writer == WriterId::LEGACY
+                || registers.into_iter().all(|version| version == 0 || is_seen(version)))
+                && deletes.tombstones.iter().all(|(version, _)| is_seen(version))
         };
         let is_setting_valid =
             |entry: &SettingEntry| seen.contains(entry.dot) && entry.key.get_node().is_none_or(is_label);
@@ -88,6 +89,15 @@ pub(crate) struct HistoryChanges {
     pub has_new_settings: bool,
 }
 
+/// What each transaction reads of the last writer. It follows from the dots and the lineage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Progress {
+    /// Its first dot that has not been seen.
+    watermark: Dot,
+    /// A later dot has been seen, or its base has not.
+    has_gap: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct History {
     seen: DotSet,
@@ -103,8 +113,22 @@ pub(crate) struct History {
     verified_table_id: u64,
     /// A leaf lacks a part of its base, or a leaf other than the last writer has a gap.
     has_earlier_gap: bool,
+    progress: Progress,
     exceptions: Option<Box<Exceptions>>,
     pub changes: HistoryChanges,
+}
+
+/// Returns the version from which on `writer` has no permanent gap.
+#[inline]
+fn find_first_version(lineage: &Lineage, exceptions: Option<&Exceptions>, writer: WriterId) -> u64 {
+    let find_legacy_start = || exceptions.and_then(|rare| rare.legacy).map_or(0, |legacy| legacy.epoch.start);
+    lineage.find_record(writer).map_or_else(find_legacy_start, |record| record.start)
+}
+
+/// See [`History::get_watermark`].
+#[inline]
+fn find_watermark(seen: &DotSet, lineage: &Lineage, exceptions: Option<&Exceptions>, writer: WriterId) -> u64 {
+    seen.find_gap(writer.get_dot(find_first_version(lineage, exceptions, writer)))
 }
 
 impl History {
@@ -142,6 +166,7 @@ impl History {
     }
 
     /// Returns the number of tombstones and settings.
+    #[inline]
     pub(crate) fn count_entries(&self) -> usize {
         self.deletes.count_tombstones() + self.exceptions.as_ref().map_or(0, |rare| rare.settings.count_keys())
     }
@@ -154,17 +179,10 @@ impl History {
         self.changes = HistoryChanges { has_new_standings: false, has_new_settings: true };
     }
 
-    /// Returns the version from which on `writer` has no permanent gap.
-    #[inline]
-    fn get_first_version(&self, writer: WriterId) -> u64 {
-        let find_legacy_start = || self.get_legacy().map_or(0, |legacy| legacy.epoch.start);
-        self.lineage.find_record(writer).map_or_else(find_legacy_start, |record| record.start)
-    }
-
     /// Returns the first version of `writer` that has not been seen.
     #[inline]
     pub(crate) fn get_watermark(&self, writer: WriterId) -> u64 {
-        self.seen.find_gap(writer.get_dot(self.get_first_version(writer)))
+        find_watermark(&self.seen, &self.lineage, self.exceptions.as_deref(), writer)
     }
 
     /// Returns the version below which all that `writer` had seen has been seen here.
@@ -179,14 +197,39 @@ impl History {
     /// Returns whether a change is seen, but not all that preceded it. What a later writer has lacked too does not count.
     #[inline]
     pub(crate) fn has_gap(&self) -> bool {
-        self.has_earlier_gap || !self.is_writer_complete(self.lineage.get_last_writer())
+        self.has_earlier_gap || self.get_progress().has_gap
+    }
+
+    /// Returns the first dot of the last writer that has not been seen.
+    #[inline]
+    pub(crate) fn get_last_watermark(&self) -> Dot {
+        self.get_progress().watermark
+    }
+
+    #[inline]
+    fn get_progress(&self) -> Progress {
+        debug_assert_eq!(self.progress, self.compute_progress(), "the dots or the lineage changed without an update");
+        self.progress
+    }
+
+    fn compute_progress(&self) -> Progress {
+        let writer = self.lineage.get_last_writer();
+        Progress { watermark: writer.get_dot(self.get_watermark(writer)), has_gap: !self.is_writer_complete(writer) }
+    }
+
+    /// Returns whether `dots` directly follow all that has been seen.
+    #[inline]
+    pub(crate) fn is_continued_by(&self, dots: DotRange) -> bool {
+        !self.has_gap() && self.get_last_watermark() == dots.writer.get_dot(dots.start)
     }
 
     /// Returns the dots of [`Self::has_gap`].
     pub(crate) fn list_missing_dots(&self) -> DotSet {
         let mut expected = DotSet::default();
         for leaf in self.lineage.iter_leaves() {
-            expected.insert(leaf.get_dots(self.get_first_version(leaf)..self.seen.get_writer_end(leaf)));
+            expected.insert(leaf.get_dots(
+                find_first_version(&self.lineage, self.exceptions.as_deref(), leaf)..self.seen.get_writer_end(leaf),
+            ));
             if !self.lineage.has_base(leaf) {
                 expected.insert_all(&self.lineage.compute_base(leaf));
             }
@@ -226,6 +269,7 @@ impl History {
         let legacy = delta.legacy.map(|legacy| legacy.join(previous.unwrap_or_default())).or(previous);
         if legacy != previous {
             self.get_exceptions_mut().legacy = legacy;
+            self.progress = self.compute_progress();
             self.changes.has_new_standings |= self.seen.get_writer_end(WriterId::LEGACY) > 0;
             self.changes.has_new_settings = true;
         }
@@ -297,6 +341,20 @@ impl History {
             }
             self.update_completeness();
         } else {
+            self.progress = self.compute_progress();
+            self.drop_surplus_tombstones(KEPT_TOMBSTONE_COUNT);
+        }
+    }
+
+    /// Like [`Self::record_dots`], in constant time if `dots` continue the history.
+    #[inline]
+    pub(crate) fn record_range(&mut self, dots: DotRange, has_deletes: bool) {
+        if !self.is_continued_by(dots) || dots.writer == WriterId::LEGACY {
+            return self.record_dots(&dots.into());
+        }
+        self.seen.insert(dots);
+        self.progress.watermark.version = dots.end;
+        if has_deletes {
             self.drop_surplus_tombstones(KEPT_TOMBSTONE_COUNT);
         }
     }
@@ -323,6 +381,7 @@ impl History {
 
     fn update_completeness(&mut self) {
         self.lineage.update_bases(&self.seen);
+        self.progress = self.compute_progress();
         self.update_min_verified_version();
         let last_writer = self.lineage.get_last_writer();
         self.has_earlier_gap =
@@ -365,10 +424,11 @@ impl History {
 
     /// Forgets the keys of the deletes that `kept_count` others follow, as far as no earlier change is missing.
     pub(crate) fn drop_surplus_tombstones(&mut self, kept_count: usize) {
-        let mut deletes = std::mem::take(&mut self.deletes);
-        let has_forgotten_more =
-            deletes.drop_surplus(&self.lineage, kept_count, |writer| self.get_complete_end(writer));
-        self.deletes = deletes;
+        let Self { deletes, lineage, seen, exceptions, .. } = self;
+        let get_complete_end = |writer| {
+            if lineage.has_base(writer) { find_watermark(seen, lineage, exceptions.as_deref(), writer) } else { 0 }
+        };
+        let has_forgotten_more = deletes.drop_surplus(lineage, kept_count, get_complete_end);
         if has_forgotten_more {
             self.update_possibly_deleted();
         }

@@ -7,6 +7,7 @@
 //! all lower ranks, so only the exceptions are stored.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::dots::{Dot, DotSet, WriterId, deserialize_seen_dots, deserialize_version};
 use crate::encoding::HashMap;
@@ -67,7 +68,7 @@ struct Writer {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lineage {
     /// In ascending order of id. It includes every writer of every base.
-    writers: Vec<Writer>,
+    writers: SmallVec<[Writer; 1]>,
     /// The index of the highest rank.
     last_index: usize,
     is_forked: bool,
@@ -78,6 +79,12 @@ impl Lineage {
     fn find_writer(&self, id: WriterId) -> Option<&Writer> {
         let search = || self.writers.binary_search_by_key(&id, |writer| writer.record.id).ok();
         self.writers.get(self.last_index).filter(|last| last.record.id == id).or_else(|| Some(&self.writers[search()?]))
+    }
+
+    /// Starts loading the last writer, unless it is the only one and thus inline.
+    #[inline]
+    pub(crate) fn prefetch_last_writer(&self) {
+        self.writers.get(self.last_index).filter(|_| self.writers.spilled()).map(zroute_sys::prefetch_value);
     }
 
     #[inline]

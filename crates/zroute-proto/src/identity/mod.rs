@@ -14,3 +14,4 @@ pub(crate) mod legacy;
 pub(crate) mod lineage;
 pub(crate) mod removal;
 pub(crate) mod settings;
+pub(crate) mod tombstones;

@@ -26,7 +26,7 @@ impl Node {
     pub(super) fn check_stops(&mut self) {
         let updates = Vec::from_iter(self.detector.take_summary_updates(self.env.now));
         self.with_stops(|stops, cx| {
-            updates.into_iter().for_each(|update| stops.handle_update(cx, update));
+            stops.handle_updates(cx, &updates);
             if cx.env.timers.take_due(Timer::Stops, cx.env.now) {
                 stops.check_pending_owners(cx);
             }
@@ -36,7 +36,7 @@ impl Node {
     /// Makes `call` after the tracker has got all stops that have been flooded.
     pub(super) fn with_stops(&mut self, call: impl FnOnce(&mut StopTracker, &mut stops::Context<'_>)) {
         let Self { stops, env, detector, replicas, flooder, .. } = self;
-        flooder.drain_live_stops().for_each(|(index, dot)| stops.record_live_stop(index, dot));
+        stops.record_live_stops(flooder.drain_live_stops().as_slice());
         let run_time = detector.get_clock().get_run_time(env.now);
         call(stops, &mut stops::Context { env, run_time, replicas });
     }

@@ -156,6 +156,7 @@ impl Node {
             while self.replicas.apply_next_live(&mut self.env) {
                 self.dispatch_events();
             }
+            self.dispatch_events();
         }
     }
 

@@ -17,6 +17,9 @@ use crate::timers::Time;
 /// Live bytes that a receiver takes from one owner. It leaves a margin for replays, and for stops that overtake their rows.
 const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_second, burst: 16 * OWNER_LIVE_RATE.burst };
 
+/// The part of that budget which exempt transactions may use up.
+const UNCONDITIONAL_LIVE_RATE: Rate = Rate { burst: RECEIVER_LIVE_RATE.burst / 64, ..RECEIVER_LIVE_RATE };
+
 /// A large transaction whose validation has begun. Its bytes count as staged.
 #[derive(Debug)]
 pub(crate) struct UnvalidatedTransaction {
@@ -48,7 +51,9 @@ impl ReplicaStore {
                             .is_none_or(|content| State::ALL[usize::from(content.state)].continues_stop(row.state))
                 })
         };
-        ChangeIter(&transaction.changes).all(is_exempt)
+        // Reading the rows misses the cache, so an owner with most of its burst left is charged for stops too.
+        self.members[index].live_limiter.admit(now, UNCONDITIONAL_LIVE_RATE, byte_count).is_ok()
+            || ChangeIter(&transaction.changes).all(is_exempt)
             || self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
     }
 
@@ -80,6 +85,7 @@ impl ReplicaStore {
             && self.staged_bytes + byte_count <= MAX_PENDING_BYTES
     }
 
+    #[inline]
     pub(crate) fn get_owner_usage(&self, index: OwnerIndex) -> Usage {
         Usage {
             row_count: self.store.get_table(index).get_row_count(index),
@@ -87,6 +93,7 @@ impl ReplicaStore {
         }
     }
 
+    #[inline]
     pub(crate) fn get_storage_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {
         // A rewrite of the same size passes every budget, and can end the sharing of a row's text.
         let shared_bytes = self.store.table.get_shared_bytes();
@@ -110,12 +117,14 @@ impl ReplicaStore {
 
     /// Returns the limit of `budget` that a growth by `added` exceeds. The cached capacity saves a system call for each
     /// admitted transaction, but only a new measurement refuses one.
+    #[inline]
     pub(crate) fn find_current_excess(&self, budget: StorageBudget, role: Role, added: Usage) -> Option<Excess> {
         budget.find_excess(role, added)?;
         StorageBudget { capacity_bytes: self.store.table.measure_capacity(), ..budget }.find_excess(role, added)
     }
 
     /// Returns the receiver's budget that another owner exceeds if it grows by `added`.
+    #[inline]
     pub(crate) fn find_storage_excess(
         &self,
         env: &Environment,

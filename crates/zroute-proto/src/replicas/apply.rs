@@ -15,8 +15,9 @@ use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::identity::control::ControlChange;
-use crate::identity::deletes::{KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
+use crate::identity::deletes::{KEPT_TOMBSTONE_COUNT, KeyHash};
 use crate::identity::dots::{DotRange, DotSet};
+use crate::identity::tombstones::Tombstones;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::state::Class;
 use crate::storage::Usage;
@@ -80,7 +81,7 @@ impl ReplicaStore {
             && transaction.header.change_count as usize <= MAX_ATOMIC_CHANGES
             && !self.must_hold_transaction(index, &transaction.header)
         {
-            return self.live.push_back((index, transaction));
+            return self.live.push_transaction(index, transaction);
         }
         self.stage_transaction(env, index, transaction.header, ChangeStream::Decompressed(transaction.changes));
     }
@@ -120,45 +121,13 @@ impl ReplicaStore {
 
     /// Drops the unapplied transactions of an owner whose rows are being purged.
     pub(super) fn discard_transactions(&mut self, index: OwnerIndex) {
-        self.live.retain(|(owner, _)| *owner != index);
+        self.live.discard_owner(index);
+        self.gap_owners.retain(|owner| *owner != index);
         self.unvalidated.retain(|pending| pending.index != index);
         self.staged.retain(|staged| staged.index != index);
         self.sliced_owners.remove(&index);
         self.members[index].is_sliced = false;
         self.staged_bytes -= std::mem::take(&mut self.members[index].staged_bytes);
-    }
-
-    /// Prepares calls of [`Self::apply_next_live`]. Returns whether any transaction waits.
-    pub(crate) fn prepare_live(&mut self) -> bool {
-        if self.live.is_empty() {
-            return false;
-        }
-        // A batch has its stops first. Applying one before its owner's earlier versions would open a gap, which costs
-        // a fetch entry and a write of the saved state. Lookups see all of them with one commit in any order.
-        let get_position = |(index, Transaction { header, .. }): &(OwnerIndex, _)| (index.0, header.first_version);
-        self.live.make_contiguous().sort_by_key(get_position);
-        self.store.prefetch_changes(
-            self.live.iter().take(MAX_ATOMIC_CHANGES).filter_map(|(index, transaction)| {
-                ChangeIter(&transaction.changes).next().map(|change| (*index, change))
-            }),
-        );
-        true
-    }
-
-    /// Applies one live transaction and returns true, or commits the earlier ones if none remains.
-    pub(crate) fn apply_next_live(&mut self, env: &mut Environment) -> bool {
-        let Some((index, Transaction { header, changes })) = self.live.pop_front() else {
-            self.store.table.commit();
-            return false;
-        };
-        let (dots, mut changes) = (header.get_dots(), ChangeStream::Decompressed(changes));
-        if self.admit_transaction(env, index, &header, &changes) {
-            match self.apply_changes(env, index, dots, &header, changes.peek_slice()) {
-                Some(length) => self.record_changes(env, index, dots, &changes.peek_slice()[..length], true),
-                None => self.defer_valid_transaction(env, index, dots, "table space", &changes),
-            }
-        }
-        true
     }
 
     /// Gives one staged transaction its turn and returns true, or commits `slice` if that is complete.
@@ -253,8 +222,16 @@ impl ReplicaStore {
         self.store.table.reserve_owner_rows(index, row_count + expected_count);
     }
 
-    fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {
+    /// Commits the applied transactions. Listing an owner's gaps costs a step for each, so it is done once for all of them.
+    pub(super) fn commit_transactions(&mut self) {
         self.store.table.commit();
+        self.gap_owners.sort_unstable();
+        self.gap_owners.dedup();
+        std::mem::take(&mut self.gap_owners).into_iter().for_each(|index| self.request_missing_dots(index));
+    }
+
+    fn commit_slice(&mut self, env: &mut Environment, slice: &StagedSlice) {
+        self.commit_transactions();
         self.save_own_transactions(env, []);
         self.drain_overflow(env);
         if self.staged.is_empty() {
@@ -265,7 +242,8 @@ impl ReplicaStore {
     }
 
     /// Returns whether to apply a transaction now. If not, sync delivers it later where that is useful.
-    fn admit_transaction(
+    #[inline]
+    pub(super) fn admit_transaction(
         &mut self,
         env: &mut Environment,
         index: OwnerIndex,
@@ -276,10 +254,9 @@ impl ReplicaStore {
         if index == env.own_index {
             return true;
         }
-        if !member.accepts_rows() || !member.replica.history.knows_writer(header.get_dots()) {
-            return false;
-        }
-        if member.replica.get_seen().contains_range(header.get_dots()) {
+        let (history, dots) = (&member.replica.history, header.get_dots());
+        let is_unseen = || history.knows_writer(dots) && !history.get_seen().contains_range(dots);
+        if !member.accepts_rows() || !(history.is_continued_by(dots) || is_unseen()) {
             return false;
         }
         let excess = self.find_excess(env, index, header, changes);
@@ -287,6 +264,7 @@ impl ReplicaStore {
     }
 
     /// Returns the budget that a transaction exceeds. Stops and deletes of existing rows add nothing, so they pass.
+    #[inline]
     fn find_excess(
         &self,
         env: &Environment,
@@ -312,6 +290,19 @@ impl ReplicaStore {
         {
             return None;
         }
+        self.find_exact_excess(env, index, header, changes)
+    }
+
+    /// Like [`Self::find_excess`], counting only what each change adds to its stored row.
+    #[cold]
+    fn find_exact_excess(
+        &self,
+        env: &Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        changes: &ChangeStream,
+    ) -> Option<&'static str> {
+        let replica = &self.members[index].replica;
         let (mut added_rows, mut added_bytes, mut added_tombstones) = (0, 0, 0);
         changes.visit_slices(|slice| {
             for change in ChangeIter(slice) {
@@ -352,16 +343,22 @@ impl ReplicaStore {
         self.reserve_changes(env, index, dots, encoded)?;
         let member = &mut self.members[index];
         let (was_awaiting_catch_up, replica) = (member.is_awaiting_catch_up(), &mut member.replica);
-        replica.history.expect_dots(&dot_set);
+        if !replica.history.is_continued_by(dots) {
+            replica.history.expect_dots(&dot_set);
+        }
         if let Some(recorder) = &mut self.store.recorder {
             recorder.begin_transaction(index, header.owner, header.actor.as_ref(), change_count);
         }
         let (mut changes, mut batch) = (ChangeIter(encoded), SmallVec::<[Change<'_>; BATCH_CHANGES]>::new());
-        let (mut deletes, mut has_control_change) =
-            (WriterDeletes { writer: dots.writer, ..WriterDeletes::default() }, false);
-        for first_version in dots.get_versions().step_by(BATCH_CHANGES) {
+        let (mut tombstones, mut has_control_change) = (Tombstones::default(), false);
+        let mut first_version = dots.start;
+        while first_version < dots.end {
             batch.clear();
-            batch.extend(changes.by_ref().take(BATCH_CHANGES.min((dots.end - first_version) as usize)));
+            while batch.len() < BATCH_CHANGES.min((dots.end - first_version) as usize)
+                && let Some(change) = changes.next()
+            {
+                batch.push(change);
+            }
             if change_count > 1 {
                 self.store.prefetch_changes(batch.iter().map(|&change| (index, change)));
             }
@@ -370,22 +367,23 @@ impl ReplicaStore {
                 replica.apply_change(&mut self.store, dots.writer.get_dot(version), *change);
                 if change.content.is_none() {
                     has_control_change |= ControlChange::parse(change.id).is_some();
-                    deletes.tombstones.insert(version, KeyHash::from_id(change.id));
+                    tombstones.insert(version, KeyHash::from_id(change.id));
                 }
             }
+            first_version += BATCH_CHANGES as u64;
         }
         if let Some(recorder) = &mut self.store.recorder {
             recorder.end_transaction(index, header.owner, || replica.get_seen().get_version_end() > dots.end);
         }
         let entry_count = replica.history.count_entries();
-        replica.history.record_dots(&dot_set);
+        replica.history.record_range(dots, !tombstones.is_empty());
         let has_shrunk = replica.history.count_entries() + KEPT_TOMBSTONE_COUNT < entry_count;
         member.change_count += change_count as u64;
         env.counters.applied_changes += change_count as u64;
         if has_control_change || has_shrunk {
             self.save_replica(index)
         } else {
-            self.save_changes(index, dots, deletes)
+            self.save_changes(index, dots, tombstones)
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
@@ -407,8 +405,8 @@ impl ReplicaStore {
         }
         if index == env.own_index {
             env.timers.schedule(Timer::Owner, env.now);
-        } else {
-            self.request_missing_dots(index);
+        } else if self.members[index].replica.history.has_gap() {
+            self.gap_owners.push(index);
         }
         Some(encoded.len() - changes.0.len())
     }
@@ -431,11 +429,7 @@ impl ReplicaStore {
             self.reserve_own_rows(env, usage, ChangeSource::Transaction);
             return Some(());
         }
-        let history = &replica.history;
-        if dots.writer != history.get_lineage().get_last_writer()
-            || dots.start != history.get_watermark(dots.writer)
-            || history.has_gap()
-        {
+        if !replica.history.is_continued_by(dots) {
             let delete_count = ChangeIter(encoded).take(change_count).filter(|change| change.content.is_none()).count();
             self.store.table.reserve_owner_journal(index, estimate_entry_bytes(delete_count)).ok()?;
         }
@@ -455,6 +449,7 @@ impl ReplicaStore {
     }
 
     /// Queues the events for changes to one owner's rows. The driver sees them after the commit.
+    #[inline]
     pub(super) fn queue_row_events(&mut self, env: &mut Environment, index: OwnerIndex, dots: &DotSet) {
         let OwnerState { id: owner, ref replica, .. } = self.members[index];
         if let Some(captured) = self.store.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
@@ -471,6 +466,7 @@ impl ReplicaStore {
     }
 
     /// Returns the most that the remaining slices of other owners' transactions can add to the table.
+    #[inline]
     pub(super) fn estimate_admitted_growth(&self) -> Usage {
         let started =
             self.staged.iter().filter(|staged| staged.is_started() && self.sliced_owners.contains(&staged.index));

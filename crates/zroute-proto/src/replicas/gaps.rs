@@ -8,13 +8,17 @@ use zroute_table::OwnerIndex;
 use super::{OwnerState, ReplicaStore};
 
 impl OwnerState {
+    #[inline]
     fn lacks_earlier_changes(&self) -> bool {
-        self.is_sliced || self.replica.history.has_gap() || self.replica.iter_deferred_changes().next().is_some()
+        self.is_sliced
+            || self.replica.history.has_gap()
+            || (self.replica.withdrawals.is_some() && self.replica.iter_deferred_changes().next().is_some())
     }
 }
 
 impl ReplicaStore {
     /// Records whether an owner has a gap. Call it before the commit that may open one.
+    #[inline]
     pub(super) fn update_gap(&mut self, index: OwnerIndex) {
         let member = &self.members[index];
         let has_gap = member.lacks_earlier_changes()

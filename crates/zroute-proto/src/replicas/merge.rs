@@ -92,9 +92,7 @@ impl ReplicaStore {
             (&self.members[index].replica, transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries()));
         let replaced_ids: HashSet<&str> = entries.map(|(_, change)| change.id).collect();
         let tombstones: HashMap<_, _> = (snapshot.history.deletes.iter())
-            .flat_map(|deletes| {
-                deletes.tombstones.iter().map(|(version, key)| (*key, deletes.writer.get_dot(*version)))
-            })
+            .flat_map(|deletes| deletes.tombstones.iter().map(|(version, key)| (key, deletes.writer.get_dot(version))))
             .collect();
         let unseen = snapshot.seen.difference(replica.get_seen());
         let forgotten = snapshot.history.deletes.iter().map(|deletes| deletes.writer.get_dot(deletes.forgotten));

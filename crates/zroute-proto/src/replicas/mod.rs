@@ -7,6 +7,7 @@ mod apply;
 mod checkpoint;
 mod deferral;
 mod gaps;
+mod live;
 mod live_boot;
 mod membership;
 mod merge;
@@ -40,6 +41,7 @@ pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
 use self::apply::StagedTransaction;
 use self::checkpoint::{DetachedReplicas, Recorder, ShownDots};
+use self::live::LiveQueue;
 pub(crate) use self::live_boot::BootEvidence;
 pub(crate) use self::overflow::{ChangeSource, create_private_table};
 pub(crate) use self::owner_state::{Confirmation, OwnerState};
@@ -54,7 +56,6 @@ use crate::config::Config;
 use crate::data::label::NodeId;
 use crate::data::pinned_rows::PinnedRows;
 use crate::data::store::Store;
-use crate::data::transaction::Transaction;
 use crate::durations::FLOOD_GRACE;
 use crate::encoding::{HashSet, hash_pair};
 use crate::environment::Environment;
@@ -110,7 +111,9 @@ pub(crate) struct ReplicaStore {
     shown_dots: ShownDots,
     unvalidated: VecDeque<UnvalidatedTransaction>,
     /// Validated small transactions, applied in the next call of `advance`.
-    live: VecDeque<(OwnerIndex, Transaction)>,
+    live: LiveQueue,
+    /// The owners that have had a gap after a transaction since the last commit of transactions, possibly repeated.
+    gap_owners: Vec<OwnerIndex>,
     /// Validated transactions that are applied one slice at a time, in turns.
     staged: VecDeque<StagedTransaction>,
     staged_bytes: usize,
@@ -162,7 +165,8 @@ impl ReplicaStore {
             detached: DetachedReplicas::default(),
             shown_dots: ShownDots::default(),
             unvalidated: VecDeque::new(),
-            live: VecDeque::new(),
+            live: LiveQueue::default(),
+            gap_owners: Vec::new(),
             staged: VecDeque::new(),
             staged_bytes: 0,
             sliced_owners: HashSet::default(),

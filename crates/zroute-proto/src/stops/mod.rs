@@ -35,6 +35,8 @@ const MIN_STOP_GRACE: Duration = millis(900);
 const UNMASK_MARGIN: Duration = millis(800);
 /// Interval at which the replicas of masked owners are checked.
 const CHECK_INTERVAL: Duration = millis(50);
+/// The owners whose state is prefetched together.
+const PREFETCHED_OWNERS: usize = 64;
 
 const _: () = assert_ascending(&[FLOOD_GRACE, UNMASK_MARGIN, MIN_STOP_GRACE, STOP_TIMEOUT]);
 const _: () = assert_ascending(&[TOLERATED_PAUSE, STOP_TIMEOUT, WITHDRAWAL_TIMEOUT]);
@@ -98,15 +100,21 @@ impl StopTracker {
         if index == self.own_index {
             self.own.add_live_stop(last_dot.version + 1)
         } else {
-            self.get_owner_mut(index).add_live_stop(last_dot)
+            self.owners.get_or_insert_default(index).add_live_stop(last_dot)
         }
     }
 
-    fn get_owner_mut(&mut self, index: OwnerIndex) -> &mut ReplicaStops {
-        if self.owners.get(index).is_none() {
-            self.owners.insert(index, ReplicaStops::default());
+    /// Like [`Self::record_live_stop`] for each of `stops`, with their cache misses overlapped.
+    pub(crate) fn record_live_stops(&mut self, stops: &[(OwnerIndex, Dot)]) {
+        for batch in stops.chunks(PREFETCHED_OWNERS) {
+            self.prefetch_owners(batch.iter().map(|(index, _)| *index));
+            batch.iter().for_each(|&(index, last_dot)| self.record_live_stop(index, last_dot));
         }
-        &mut self.owners[index]
+    }
+
+    fn prefetch_owners(&self, indexes: impl Iterator<Item = OwnerIndex> + Clone) {
+        indexes.clone().for_each(|index| self.owners.prefetch(index));
+        indexes.filter_map(|index| self.owners.get(index)).for_each(ReplicaStops::prefetch_live_stops);
     }
 
     pub(crate) fn remove_owner(&mut self, index: OwnerIndex) {
@@ -116,10 +124,19 @@ impl StopTracker {
         self.pending_owners.remove(&index);
     }
 
+    /// Like [`Self::handle_update`] for each of `updates`, with their cache misses overlapped.
+    pub(crate) fn handle_updates(&mut self, cx: &mut Context<'_>, updates: &[SummaryUpdate]) {
+        for batch in updates.chunks(PREFETCHED_OWNERS) {
+            batch.iter().for_each(|update| cx.replicas.prefetch_member(update.index));
+            self.prefetch_owners(batch.iter().map(|update| update.index));
+            batch.iter().for_each(|update| self.handle_update(cx, *update));
+        }
+    }
+
     /// Handles a heartbeat that names another summary than its owner's previous one.
     pub(crate) fn handle_update(&mut self, cx: &mut Context<'_>, update: SummaryUpdate) {
         let grace = (update.unchanged_until + STOP_TIMEOUT).saturating_sub(cx.env.now).max(MIN_STOP_GRACE);
-        self.get_owner_mut(update.index).add_summary(update.summary, cx.env.now, cx.run_time + grace);
+        self.owners.get_or_insert_default(update.index).add_summary(update.summary, cx.env.now, cx.run_time + grace);
         self.check_owner(cx, update.index);
     }
 

@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::history::find_complete_end;
 use crate::identity::dots::Dot;
 use crate::identity::history::History;
@@ -33,7 +35,7 @@ pub(super) struct ReplicaStops {
     /// The last summary that the replica has covered.
     covered: Option<Summary>,
     /// The last dots of the live stops that have arrived and are later than `covered`, in ascending order of version.
-    live_stops: Vec<Dot>,
+    live_stops: SmallVec<[Dot; 2]>,
     /// In the order of their arrival.
     pending: Vec<PendingSummary>,
     /// The uncovered summaries of other processes that have arrived before `covered`.
@@ -49,6 +51,14 @@ fn has_all_dots(summary: &Summary, replica: &History) -> bool {
 }
 
 impl ReplicaStops {
+    pub(super) fn prefetch_live_stops(&self) {
+        self.live_stops
+            .first()
+            .into_iter()
+            .chain(self.live_stops.last())
+            .for_each(|dot| zroute_sys::prefetch_address(dot));
+    }
+
     pub(super) fn add_live_stop(&mut self, last_dot: Dot) {
         if self.covered.is_none_or(|covered| last_dot.version >= covered.stop_end)
             && self.live_stops.len() < MAX_LIVE_STOPS
@@ -129,7 +139,7 @@ impl ReplicaStops {
             || previous.is_some_and(|previous| has_applied(stops, summary.stop_count - previous.stop_count))
             || summary.origin.is_some_and(has_all_since_origin);
         if is_covered {
-            self.live_stops = self.live_stops[stops.len()..].to_vec();
+            self.live_stops = SmallVec::from_slice(&self.live_stops[stops.len()..]);
             self.covered = Some(summary);
         }
         is_covered

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use arrayvec::ArrayString;
-use zroute_table::{OwnerIndex, OwnerVisibility, Row, State, Writer};
+use zroute_table::{OwnerIndex, OwnerVisibility, Row, State, UpcomingChange, Writer};
 
 pub(crate) const OWNER_COUNT: usize = 3000;
 const REGION_COUNT: usize = 35;
@@ -108,9 +108,13 @@ impl Table {
     pub(crate) fn write_rows(&mut self, rows: &[PreparedRow], state: State, metadata_length: usize) -> Result<()> {
         for batch in rows.chunks(BATCH_ROWS) {
             self.writer.reserve(batch.len(), batch.len() * (24 + metadata_length))?;
-            self.writer.prefetch_rows(batch.iter().map(|row| (row.owner, &*row.id)));
             let metadata = &[b'm'; 64][..metadata_length];
-            self.writer.prefetch_texts(batch.iter().map(|row| (&*row.app, metadata)));
+            let changes = batch.iter().map(|row| UpcomingChange {
+                owner: row.owner,
+                id: &row.id,
+                text: Some((&row.app, metadata)),
+            });
+            self.writer.prefetch_changes(changes);
             for PreparedRow { owner, index, id, app } in batch {
                 self.version += 1;
                 let address = SocketAddr::new(Ipv6Addr::from_bits(0xfdaa << 112 | *index as u128).into(), 8080);

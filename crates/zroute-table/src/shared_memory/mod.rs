@@ -260,9 +260,21 @@ fn store_word(word: &AtomicU64, value: u64, ordering: Ordering) {
 }
 
 /// The only handle that stores to a [`Memory`]. Stores take `&mut self`, so borrowed bytes cannot change.
-pub(crate) struct MemoryWriter(Arc<Memory>);
+pub(crate) struct MemoryWriter {
+    memory: Arc<Memory>,
+    /// The words of `memory`, which every access would otherwise look up again. No reference to them outlives `self`.
+    words: &'static [AtomicU64],
+    is_private: bool,
+}
 
 impl MemoryWriter {
+    fn new(memory: Arc<Memory>) -> Self {
+        // SAFETY: a `Memory` neither moves nor frees its words until it is dropped, and `Self` keeps it alive. Methods
+        // return the slice only with the lifetime of `self`.
+        let words = unsafe { &*std::ptr::from_ref(memory.get_words().0) };
+        Self { is_private: memory.get_file().is_none(), memory, words }
+    }
+
     /// Maps `file`, which nothing else may write.
     pub(crate) fn map_file(file: File) -> io::Result<Self> {
         // The lock is for `Memory::has_writer`. Without it, readers call the table stale while its file is deleted.
@@ -280,11 +292,11 @@ impl MemoryWriter {
         if let (Some(file), word_count @ 1..) = (memory.get_file(), memory.get_words().len()) {
             allocate_words(file, 0..word_count)?;
         }
-        Ok(Self(Arc::new(memory)))
+        Ok(Self::new(Arc::new(memory)))
     }
 
     pub(crate) fn create_private() -> Self {
-        Self(Arc::new(Memory(Storage::Private(Box::default()))))
+        Self::new(Arc::new(Memory(Storage::Private(Box::default()))))
     }
 
     /// Appends zero words. Private memory moves to a new [`Memory`], and its previous writer is returned.
@@ -296,30 +308,32 @@ impl MemoryWriter {
         if word_count <= words.len() {
             return Ok(None);
         }
-        if let Some(file) = self.0.get_file() {
+        if let Some(file) = self.memory.get_file() {
             allocate_words(file, words.len()..word_count)?;
-            return self.0.refresh_length().map(|()| None);
+            self.memory.refresh_length()?;
+            *self = Self::new(self.memory.clone());
+            return Ok(None);
         }
         let copy = words.iter().chain((words.len()..word_count).map(|_| 0)).map(AtomicU64::new).collect();
-        Ok(Some(std::mem::replace(self, Self(Arc::new(Memory(Storage::Private(copy)))))))
+        Ok(Some(std::mem::replace(self, Self::new(Arc::new(Memory(Storage::Private(copy)))))))
     }
 
     /// Moves the words of `range`, whose bounds are multiples of [`HUGE_PAGE_WORDS`], to huge pages. An access to them
     /// waits meanwhile, so no reader may have a reason for one.
     pub(crate) fn collapse_pages(&mut self, range: Range<usize>) {
-        if let Storage::Mapped { mapping, .. } = &self.0.0 {
+        if let Storage::Mapped { mapping, .. } = &self.memory.0 {
             // An error, as from Linux before 6.1 or without a free huge page, leaves the small pages.
             let _ = mapping.collapse_pages(range);
         }
     }
 
     pub(crate) fn get_memory(&self) -> &Arc<Memory> {
-        &self.0
+        &self.memory
     }
 
     #[inline]
     pub(crate) fn get_words(&self) -> Words<'_> {
-        self.0.get_words()
+        Words(self.words)
     }
 
     #[inline]
@@ -350,7 +364,7 @@ impl MemoryWriter {
     /// Stores a word after all earlier stores, for [`Words::acquire`].
     #[inline]
     pub(crate) fn publish(&mut self, index: usize, value: u64) {
-        if matches!(self.0.0, Storage::Private(_)) {
+        if self.is_private {
             interruption::count_store();
         }
         store_word(&self.get_words().0[index], value, Ordering::Release);
@@ -358,7 +372,7 @@ impl MemoryWriter {
 
     /// Ends every [`Words::wait_for_wake`] for the word `index` of a file, in any process.
     pub(crate) fn wake_readers(&self, index: usize) {
-        if self.0.get_file().is_some() {
+        if !self.is_private {
             // SAFETY: the call uses only the address of the word.
             unsafe { libc::syscall(libc::SYS_futex, self.get_words().0[index].as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
         }

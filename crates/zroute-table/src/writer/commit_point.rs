@@ -60,8 +60,9 @@ impl Writer {
         self.rows.replaced_records.iter().for_each(|&(offset, _)| self.heap.mark_record(offset, false));
         self.rows.added_records.drain(..).for_each(|offset| clear_commit_flags(&mut self.heap, offset as usize));
         while let Some(owner) = self.uncommitted_owners.pop() {
-            self.copy_transactional_fields(owner);
-            self.trim_owner_journal(owner);
+            if self.copy_transactional_fields(owner, true) {
+                self.trim_owner_journal(owner);
+            }
         }
         self.heap.memory.publish(header::IS_COMMITTING, 0);
     }
@@ -72,18 +73,25 @@ impl Writer {
         obsolete_offsets.iter().for_each(|&offset| self.heap.mark_record(offset as usize, false));
         current_offsets.iter().for_each(|&offset| clear_commit_flags(&mut self.heap, offset as usize));
         for owner in Vec::from_iter(self.iter_owners().map(|owner| owner.index)) {
-            self.copy_transactional_fields(owner);
+            self.copy_transactional_fields(owner, is_committing(&self.heap));
         }
         self.heap.memory.publish(header::IS_COMMITTING, 0);
     }
 
     /// Copies the current values over the committed ones after a commit point, and in the other direction before it.
+    /// Returns whether the journal has changed.
     #[inline]
-    fn copy_transactional_fields(&mut self, owner: OwnerIndex) {
+    fn copy_transactional_fields(&mut self, owner: OwnerIndex, is_committing: bool) -> bool {
+        let mut has_journal_changed = false;
         for fields in TRANSACTIONAL_FIELDS {
             let [current, committed] = fields.map(|field| self.topology.get_field_offset(owner, field));
-            let (source, target) = if is_committing(&self.heap) { (current, committed) } else { (committed, current) };
-            self.heap.memory.publish(target, self.heap.memory.load(source));
+            let (source, target) = if is_committing { (current, committed) } else { (committed, current) };
+            let value = self.heap.memory.load(source);
+            if value != self.heap.memory.load(target) {
+                self.heap.memory.publish(target, value);
+                has_journal_changed |= matches!(fields[0], OwnerField::JournalRange);
+            }
         }
+        has_journal_changed
     }
 }

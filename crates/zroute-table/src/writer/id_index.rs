@@ -18,10 +18,15 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// Returns a bit for each slot that has `tag`.
+    /// Returns the high bit of a byte for each slot that has `tag`.
     #[inline]
-    fn match_tag(&self, tag: u8) -> u32 {
-        self.tags.iter().enumerate().fold(0, |matches, (index, &found)| matches | u32::from(found == tag) << index)
+    fn match_tag(&self, tag: u8) -> u128 {
+        const LOW_BITS: u128 = u128::from_ne_bytes([0x7f; _]);
+        const SLOT_BYTES: u128 = (1 << (8 * BUCKET_SLOTS)) - 1;
+        let mut tags = [0; _];
+        tags[..BUCKET_SLOTS].copy_from_slice(&self.tags);
+        let difference = u128::from_le_bytes(tags) ^ u128::from_ne_bytes([tag; _]);
+        !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS) & SLOT_BYTES
     }
 }
 
@@ -32,7 +37,7 @@ fn get_tag(id_hash: u32) -> u8 {
 }
 
 /// The indexes of a bucket and of a slot in it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Position(usize, usize);
 
 #[derive(Default)]
@@ -67,10 +72,12 @@ impl IdIndex {
         (home..home + count).map(move |index| if index < count { index } else { index - count })
     }
 
-    /// Loads the home bucket of `id_hash`, and returns a value that depends on it.
+    /// Starts loading the home bucket of `id_hash`.
     #[inline]
-    pub(super) fn load_home_bucket(&self, id_hash: u32) -> u32 {
-        self.probe_buckets(id_hash).next().map_or(0, |index| self.buckets[index].overflow_count)
+    pub(super) fn prefetch_bucket(&self, id_hash: u32) {
+        zroute_sys::prefetch_address(
+            self.buckets.as_ptr().wrapping_add(self.probe_buckets(id_hash).next().unwrap_or(0)),
+        );
     }
 
     /// Returns the first entry that may have `id_hash` and whose offset satisfies `has_id`.
@@ -80,7 +87,7 @@ impl IdIndex {
             let bucket = &self.buckets[index];
             let mut matches = bucket.match_tag(get_tag(id_hash));
             while matches != 0 {
-                let slot = matches.trailing_zeros() as usize;
+                let slot = matches.trailing_zeros() as usize / 8;
                 if has_id(bucket.offsets[slot]) {
                     return Some((Position(index, slot), bucket.offsets[slot]));
                 }
@@ -99,7 +106,7 @@ impl IdIndex {
         self.row_count += 1;
         for index in self.probe_buckets(id_hash) {
             let bucket = &mut self.buckets[index];
-            let slot = bucket.match_tag(0).trailing_zeros() as usize;
+            let slot = bucket.match_tag(0).trailing_zeros() as usize / 8;
             if slot < BUCKET_SLOTS {
                 (bucket.tags[slot], bucket.offsets[slot]) = (get_tag(id_hash), offset);
                 return;

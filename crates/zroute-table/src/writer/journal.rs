@@ -84,6 +84,14 @@ impl Writer {
         self.load_journal_range(owner, OwnerField::JournalRange).len() * WORD_BYTES
     }
 
+    /// Starts loading the first entry and the end of the owner's journal. Call [`Self::prefetch_owner`] earlier.
+    #[inline]
+    pub fn prefetch_owner_journal(&self, owner: OwnerIndex) {
+        let (block, range) = (self.load_journal_block(owner), self.load_journal_range(owner, OwnerField::JournalRange));
+        let words = self.heap.memory.get_words();
+        [range.start, range.end, range.end + 7].into_iter().for_each(|index| words.prefetch(block.offset + index));
+    }
+
     /// Frees the end of a block that is mostly unused. The journal must have no uncommitted changes.
     pub(super) fn trim_owner_journal(&mut self, owner: OwnerIndex) {
         let (block, range) = (self.load_journal_block(owner), self.load_journal_range(owner, OwnerField::JournalRange));
@@ -144,6 +152,7 @@ impl Writer {
     }
 
     /// Returns the offset of the journal's block and its size in words.
+    #[inline]
     fn load_journal_block(&self, owner: OwnerIndex) -> Span {
         let block = Span::decode(self.heap.memory.load(self.get_field_offset(owner, OwnerField::Journal)));
         Span { count: block.count.div_ceil(WORD_BYTES), ..block }
@@ -154,6 +163,7 @@ impl Writer {
         self.heap.memory.publish(self.get_field_offset(owner, OwnerField::Journal), bytes.encode());
     }
 
+    #[inline]
     fn load_journal_range(&self, owner: OwnerIndex, field: OwnerField) -> Range<usize> {
         let Span { offset, count } = Span::decode(self.heap.memory.load(self.get_field_offset(owner, field)));
         offset..offset + count

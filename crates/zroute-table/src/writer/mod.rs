@@ -35,14 +35,20 @@ mod validation;
 
 use std::{fmt, io, path::PathBuf, time::Duration};
 
-pub use self::{app_rows::RowCursor, gaps::GapApps, topology::OwnerInfo};
+pub use self::{
+    app_rows::RowCursor,
+    gaps::GapApps,
+    rows::{RowSlot, UpcomingChange},
+    topology::OwnerInfo,
+};
 use self::{
+    block_cache::PrefetchCounts,
     directory::Directory,
     gaps::Gaps,
     heap::Heap,
     hosts::{Allowance, Hosts},
     prefetch::PathScratch,
-    rows::RowStore,
+    rows::{RowStore, visit_batches},
     templates::MAX_TEMPLATE_OVERHEAD_WORDS,
     topology::Topology,
     trie::Tries,
@@ -239,25 +245,63 @@ impl Writer {
 
     /// Returns a row, including uncommitted changes.
     pub fn get_row(&self, owner: OwnerIndex, id: &str) -> Option<Row<'_>> {
-        self.rows.get_row(&self.heap, owner, id)
+        self.get_slot_row(self.find_row(owner, id))
     }
 
     /// Returns the summary of [`Self::get_row`], without decoding the rest of the row.
-    #[inline]
     pub fn get_row_summary(&self, owner: OwnerIndex, id: &str) -> Option<RowSummary> {
-        self.rows.get_row_summary(&self.heap, owner, id)
+        self.get_slot_summary(self.find_row(owner, id))
+    }
+
+    /// Searches a row once, for any number of reads and then one [`Self::write_slot`].
+    #[inline]
+    pub fn find_row(&self, owner: OwnerIndex, id: &str) -> RowSlot {
+        self.rows.find_slot(&self.heap, owner, id.as_bytes())
+    }
+
+    /// Like [`Self::get_row`], after [`Self::find_row`].
+    #[inline]
+    pub fn get_slot_row(&self, slot: RowSlot) -> Option<Row<'_>> {
+        self.rows.get_row(&self.heap, slot)
+    }
+
+    /// Like [`Self::get_row_summary`], after [`Self::find_row`].
+    #[inline]
+    pub fn get_slot_summary(&self, slot: RowSlot) -> Option<RowSummary> {
+        self.rows.get_row_summary(&self.heap, slot)
+    }
+
+    /// Upserts `row`, which must have the ID that `slot` was found for, or deletes that row if it is `None`.
+    #[inline]
+    pub fn write_slot(&mut self, slot: RowSlot, row: Option<&Row<'_>>) {
+        match row {
+            Some(row) => self.rows.upsert_row(&mut self.heap, slot, row),
+            None => self.rows.delete_row(&mut self.heap, slot),
+        }
     }
 
     /// Loads the rows with these owners and IDs into the processor's cache, all at once, and changes nothing.
     ///
-    /// Call it before reading or writing up to about 1,000 rows: each would otherwise wait for its own cache misses.
+    /// Call it before reading up to about 1,000 rows: each would otherwise wait for its own cache misses.
     pub fn prefetch_rows<'a>(&self, keys: impl IntoIterator<Item = (OwnerIndex, &'a str)>) {
-        self.rows.prefetch_rows(&self.heap, keys.into_iter());
+        let changes = keys.into_iter().map(|(owner, id)| UpcomingChange { owner, id, text: None });
+        visit_batches(changes, |batch| _ = self.rows.prefetch_records(&self.heap, batch));
     }
 
-    /// Like [`Self::prefetch_rows`], for the app and metadata of rows that are about to be upserted.
-    pub fn prefetch_texts<'a>(&self, texts: impl IntoIterator<Item = (&'a str, &'a [u8])>) {
-        self.rows.templates.prefetch_texts(&self.heap, texts.into_iter());
+    /// Like [`Self::prefetch_rows`], for rows that are about to be upserted or deleted.
+    pub fn prefetch_changes<'a>(&self, changes: impl IntoIterator<Item = UpcomingChange<'a>>) {
+        let mut counts = PrefetchCounts::default();
+        visit_batches(changes.into_iter(), |batch| self.rows.prefetch_changes(&self.heap, batch, &mut counts));
+    }
+
+    /// Starts loading what any change of an owner reads, without waiting for it.
+    #[inline]
+    pub fn prefetch_owner(&self, owner: OwnerIndex) {
+        self.rows.prefetch_owner(owner);
+        let [first, last] = [OwnerField::Watermark, OwnerField::CommittedJournalRange];
+        [first, last]
+            .into_iter()
+            .for_each(|field| self.heap.memory.get_words().prefetch(self.topology.get_field_offset(owner, field)));
     }
 
     /// Returns the owner's rows in an unspecified order, including uncommitted changes.
@@ -275,6 +319,7 @@ impl Writer {
     }
 
     /// Returns the number of the owner's rows in any state.
+    #[inline]
     pub fn get_row_count(&self, owner: OwnerIndex) -> usize {
         self.rows.get_row_count(owner)
     }
@@ -371,12 +416,12 @@ impl Writer {
 
     /// Inserts or replaces the owner's row with the ID of `row`.
     pub fn upsert_row(&mut self, owner: OwnerIndex, row: &Row<'_>) {
-        self.rows.upsert_row(&mut self.heap, owner, row);
+        self.write_slot(self.find_row(owner, row.id), Some(row));
     }
 
     /// Deletes a row, if it exists.
     pub fn delete_row(&mut self, owner: OwnerIndex, id: &str) {
-        self.rows.delete_row(&mut self.heap, owner, id);
+        self.write_slot(self.find_row(owner, id), None);
     }
 
     /// From the next commit, keeps a row stored but out of every lookup, until it is replaced or deleted.

@@ -75,10 +75,10 @@ impl TemplateIndex {
         &mut self.buckets[self.get_bucket_index(hash)]
     }
 
-    /// Loads the bucket of `hash`, and returns a value that depends on it.
+    /// Starts loading the bucket of `hash`.
     #[inline]
-    pub(super) fn load_bucket(&self, hash: u32) -> u32 {
-        self.buckets.get(self.get_bucket_index(hash)).map_or(0, |bucket| bucket.0[0])
+    pub(super) fn prefetch_bucket(&self, hash: u32) {
+        zroute_sys::prefetch_address(self.buckets.as_ptr().wrapping_add(self.get_bucket_index(hash)));
     }
 
     /// Returns the first template that may have the text with `hash`.

@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use arrayvec::ArrayVec;
-
 use super::{
     heap::Heap,
     template_index::{Search, TemplateIndex},
@@ -24,8 +22,6 @@ pub(super) const MAX_TEMPLATE_OVERHEAD_WORDS: usize = 2;
 
 /// The part of a template that is prefetched.
 const TYPICAL_WORDS: usize = 8;
-/// The searches whose cache misses are overlapped.
-const PREFETCH_BATCH_ROWS: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -131,29 +127,36 @@ impl Templates {
         }
     }
 
-    /// Loads what [`Self::acquire`] will read for these apps and metadata. Each step is a short loop, so that its misses
-    /// overlap.
-    pub(super) fn prefetch_texts<'a>(&self, heap: &Heap, texts: impl Iterator<Item = (&'a str, &'a [u8])>) {
-        let seed = heap.memory.load(header::SEED);
-        let mut hashes = texts.map(|(app, metadata)| hash_text(hash_label(app.as_bytes(), seed), metadata));
-        loop {
-            let batch: ArrayVec<_, PREFETCH_BATCH_ROWS> = hashes.by_ref().take(PREFETCH_BATCH_ROWS).collect();
-            std::hint::black_box(batch.iter().map(|&hash| self.index.load_bucket(hash)).fold(0, u32::wrapping_add));
-            let templates: ArrayVec<_, PREFETCH_BATCH_ROWS> =
-                batch.iter().filter_map(|&hash| self.index.guess_template(hash)).collect();
-            self.prefetch_templates(heap, &templates);
-            if !batch.is_full() {
-                return;
-            }
-        }
+    /// Starts loading the index for [`Self::acquire`] of this text. Returns the hash for [`Self::guess_template`].
+    #[inline]
+    pub(super) fn prefetch_text(&self, app_hash: u32, metadata: &[u8]) -> u32 {
+        let hash = hash_text(app_hash, metadata);
+        self.index.prefetch_bucket(hash);
+        hash
+    }
+
+    /// Returns the template that [`Self::acquire`] will probably find.
+    #[inline]
+    pub(super) fn guess_template(&self, text_hash: u32) -> Option<usize> {
+        self.index.guess_template(text_hash)
     }
 
     pub(super) fn prefetch_templates(&self, heap: &Heap, templates: &[usize]) {
         let words = heap.memory.get_words();
-        let load_slot = |&template: &usize| heap.memory.load(self.slots.offset + template) as u32;
-        let load_both = |template: &usize| load_slot(template) ^ self.usages[*template].hash;
-        std::hint::black_box(templates.iter().map(load_both).fold(0, u32::wrapping_add));
-        templates.iter().for_each(|template| words.prefetch_range(load_slot(template) as usize, TYPICAL_WORDS));
+        for &template in templates {
+            words.prefetch(self.slots.offset + template);
+            zroute_sys::prefetch_address(self.usages.as_ptr().wrapping_add(template));
+        }
+        for &template in templates {
+            words.prefetch_range(heap.memory.load(self.slots.offset + template) as u32 as usize, TYPICAL_WORDS);
+        }
+    }
+
+    /// Counts another record of `template`.
+    #[inline]
+    pub(super) fn retain(&mut self, template: usize) {
+        self.usages[template].record_count += 1;
+        self.saved_byte_count += usize::from(self.usages[template].text_length);
     }
 
     /// Returns the template for a new record of `row`, if it is to have one. `row_hash` identifies the row.
@@ -169,8 +172,7 @@ impl Templates {
         };
         match self.index.search(hash, row_hash, has_text) {
             Search::Found(template) => {
-                self.usages[template].record_count += 1;
-                self.saved_byte_count += usize::from(self.usages[template].text_length);
+                self.retain(template);
                 Some(template)
             }
             Search::Repeated => self.create_template(heap, row, hash),

@@ -18,6 +18,9 @@ const MAX_BURST_WORDS_PER_ROW: usize = 128;
 /// The most words of trie nodes for each new row.
 const MAX_TRIE_WORDS_PER_ROW: usize = 8;
 
+/// Up to this many toggles are applied to a list one by one, and more are sorted and merged with it.
+const MAX_SEARCHED_TOGGLES: usize = 2;
+
 pub(super) const VALID_TABLE: &str = "the writer reads only structures that it wrote";
 
 /// Removes `entry` from the app's trie if it is there, and inserts it otherwise.
@@ -111,6 +114,24 @@ fn get_list_limit(owner: u16) -> usize {
     if owner == MIXED_OWNERS { MAX_MIXED_LIST_ENTRIES } else { MAX_LIST_ENTRIES }
 }
 
+/// Returns whether `entries`, which are sorted by owner, are within the limit of a list.
+#[inline]
+fn fits_list(entries: &[Entry]) -> bool {
+    let [first, .., last] = entries else { return true };
+    entries.len() <= get_list_limit(merge_owners([first.get_owner(), last.get_owner()].into_iter()))
+}
+
+/// Removes `entry` from `entries`, or else inserts it so that they stay sorted by owner.
+#[inline]
+fn toggle_entry(entries: &mut Vec<Entry>, entry: Entry) {
+    let start = entries.partition_point(|other| other.get_owner() < entry.get_owner());
+    let mut same_owner = entries[start..].iter().take_while(|other| other.get_owner() == entry.get_owner());
+    match same_owner.position(|other| *other == entry) {
+        Some(index) => _ = entries.remove(start + index),
+        None => entries.insert(start + entries[start..].partition_point(|other| *other < entry), entry),
+    }
+}
+
 /// Replaces `output` with the entries that are in exactly one of the sorted `left` and `right`.
 fn compute_symmetric_difference(left: &[Entry], right: &[Entry], output: &mut Vec<Entry>) {
     output.clear();
@@ -156,6 +177,13 @@ impl TrieUpdate<'_> {
             self.take_entries(old, level);
         }
         let Tries { entries, old_entries, toggled_entries, .. } = &mut *self.tries;
+        if toggles.len() <= MAX_SEARCHED_TOGGLES {
+            toggles.iter().for_each(|toggle| toggle_entry(entries, toggle.entry));
+            if fits_list(entries) {
+                return self.write_list();
+            }
+            toggles.iter().for_each(|toggle| toggle_entry(entries, toggle.entry));
+        }
         std::mem::swap(entries, old_entries);
         // A compaction may have changed the offsets.
         old_entries.sort_unstable();
@@ -165,8 +193,7 @@ impl TrieUpdate<'_> {
             toggled_entries.extend(toggles.iter().map(|toggle| toggle.entry));
             toggled_entries.sort_unstable();
             compute_symmetric_difference(old_entries, toggled_entries, entries);
-            let owner = merge_owners(entries.first().into_iter().chain(entries.last()).map(|entry| entry.get_owner()));
-            if entries.len() <= get_list_limit(owner) || level == LEVEL_COUNT {
+            if fits_list(entries) || level == LEVEL_COUNT {
                 return self.write_list();
             }
         }

@@ -9,7 +9,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use zroute_table::{OwnerIndex, Row, Standing, Writer};
+use zroute_table::{OwnerIndex, Row, RowSlot, Standing, Writer};
 
 pub use self::encoding::{HistoryChange, HistoryEntries, HistoryEntry};
 use self::encoding::{append_change, append_gap, estimate_change_bytes};
@@ -167,14 +167,15 @@ impl ChangeRecorder {
         }
     }
 
-    /// Records that `after` is about to replace the row of `id` in `table`. `None` deletes it.
+    /// Records that `after` is about to replace the row of `id`, which has `slot` in `table`. `None` deletes it.
     #[inline]
-    pub(crate) fn record_change(&mut self, table: &Writer, owner: OwnerIndex, id: &str, after: Option<&Row<'_>>) {
+    pub(crate) fn record_change(&mut self, table: &Writer, slot: RowSlot, id: &str, after: Option<&Row<'_>>) {
+        let owner = slot.get_owner();
         if self.select_ring(owner).is_none() {
             return;
         }
         let is_listed = |row: &&Row<'_>| row.standing != Standing::Removed;
-        let before = table.get_row(owner, id);
+        let before = table.get_slot_row(slot);
         let (before, after) = (before.as_ref().filter(is_listed), after.filter(is_listed));
         let get_dot = |row: &Row<'_>| (row.version, row.writer_id);
         if before.map(get_dot) == after.map(get_dot) {

@@ -26,7 +26,9 @@ fn create_recorder(block_count: usize) -> (ChangeRecorder, Writer) {
 fn record_inserts(recorder: &mut ChangeRecorder, table: &Writer, versions: std::ops::Range<u64>) {
     let id = NodeId::from_name("nrt-2");
     recorder.begin_transaction(OTHER, id, Some(&"deploy".parse().unwrap()), versions.clone().count());
-    versions.for_each(|version| recorder.record_change(table, OTHER, "a", Some(&create_row("a", version))));
+    versions.for_each(|version| {
+        recorder.record_change(table, table.find_row(OTHER, "a"), "a", Some(&create_row("a", version)))
+    });
     recorder.end_transaction(OTHER, id, || false);
 }
 

@@ -15,10 +15,10 @@ use crate::data::label::NodeId;
 use crate::data::page::PageReply;
 use crate::data::replica::Replica;
 use crate::data::rope::Rope;
-use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::identity::dots::{DotRange, DotSet};
+use crate::owner_map::OwnerMap;
 use crate::rate_limiter::{Rate, RateLimiter};
 use crate::replicas::apply::StagedTransaction;
 use crate::replicas::{OwnerState, ReplicaStore};
@@ -100,7 +100,7 @@ impl FileProgress {
 pub(in crate::replicas) struct Recorder {
     frame: FrameBuilder,
     file: FileProgress,
-    owners: HashMap<OwnerIndex, OwnerProgress>,
+    owners: OwnerMap<OwnerProgress>,
     changed_owners: VecDeque<(OwnerIndex, NodeId)>,
     copy: Option<OwnerCopy>,
     /// The two queues take turns.
@@ -112,7 +112,7 @@ pub(in crate::replicas) struct Recorder {
 }
 
 impl Recorder {
-    fn new(owners: HashMap<OwnerIndex, OwnerProgress>) -> Self {
+    fn new(owners: OwnerMap<OwnerProgress>) -> Self {
         Self {
             frame: FrameBuilder::default(),
             file: FileProgress::default(),
@@ -137,7 +137,7 @@ impl Recorder {
             env.timers.schedule(Timer::Checkpoint, env.now);
         }
         // A replay skips a transaction whose writer it does not know.
-        match self.owners.get_mut(&member.index).filter(|owner| owner.saved.get_writer_end(dots.writer) > 0) {
+        match self.owners.get_mut(member.index).filter(|owner| owner.saved.has_writer(dots.writer)) {
             Some(owner) => owner.saved.insert(dots),
             None => self.queue_owner(member),
         }
@@ -148,8 +148,8 @@ impl Recorder {
         let dots = staged.header.get_dots();
         if self.frame.count_bytes().max(sealed.len()) < MAX_BUFFERED_BYTES
             && !matches!(self.disk, DiskState::Failed(_))
-            && let Some(owner) = self.owners.get_mut(&staged.index)
-            && owner.saved.get_writer_end(dots.writer) > 0
+            && let Some(owner) = self.owners.get_mut(staged.index)
+            && owner.saved.has_writer(dots.writer)
         {
             owner.saved.insert(dots);
             self.frame.push_large_transaction(sealed);
@@ -158,9 +158,14 @@ impl Recorder {
         }
     }
 
+    #[inline]
+    pub(in crate::replicas) fn prefetch_owner(&self, index: OwnerIndex) {
+        self.owners.prefetch(index);
+    }
+
     /// Records that another owner's replica may have unsaved dots.
     pub(in crate::replicas) fn queue_owner(&mut self, member: &OwnerState) {
-        let owner = self.owners.entry(member.index).or_default();
+        let owner = self.owners.get_or_insert_default(member.index);
         if !owner.is_queued && !owner.saved.is_superset(member.replica.get_seen()) {
             owner.is_queued = true;
             self.changed_owners.push_back((member.index, member.id));
@@ -169,7 +174,7 @@ impl Recorder {
 
     /// Records that an owner's replica is empty, so that its next page depends on no earlier one, which may expire.
     pub(in crate::replicas) fn forget_owner(&mut self, index: OwnerIndex) {
-        self.owners.remove(&index);
+        *self.owners.get_or_insert_default(index) = OwnerProgress::default();
         self.copy.take_if(|copy| copy.index == index);
     }
 
@@ -192,7 +197,7 @@ impl Recorder {
         let unwritten = self.file.unwritten_owners.as_mut().filter(|_| is_rewrite_next).and_then(VecDeque::pop_front);
         self.last_cause = if unwritten.is_some() { CopyCause::Rewrite } else { CopyCause::Change };
         let (index, id) = unwritten.or_else(|| self.changed_owners.pop_front())?;
-        let owner = self.owners.entry(index).or_default();
+        let owner = self.owners.get_or_insert_default(index);
         match self.last_cause {
             CopyCause::Change => owner.is_queued = false,
             CopyCause::Rewrite => owner.saved = DotSet::default(),
@@ -266,10 +271,11 @@ impl ReplicaStore {
         if is_original_disk && self.saved_state.previous_incarnation.is_none() {
             self.shown_dots = shutdown.map(Into::into).unwrap_or_default();
         }
-        let replicas = self.detached.by_owner.values().map(|detached| &detached.replica);
-        let owners = replicas
-            .map(|replica| (replica.index, OwnerProgress { saved: replica.get_seen().clone(), is_queued: false }));
-        let mut recorder = Box::new(Recorder::new(owners.collect()));
+        let mut owners = OwnerMap::default();
+        for replica in self.detached.by_owner.values().map(|detached| &detached.replica) {
+            owners.insert(replica.index, OwnerProgress { saved: replica.get_seen().clone(), is_queued: false });
+        }
+        let mut recorder = Box::new(Recorder::new(owners));
         self.begin_file(env, &mut recorder);
         self.checkpoint = Some(recorder);
         env.timers.schedule(Timer::Checkpoint, env.now);
@@ -378,7 +384,7 @@ impl ReplicaStore {
         region: RegionIndex,
         expires_at_ms: u64,
     ) -> usize {
-        let (table, saved) = (&self.store.table, &mut recorder.owners.entry(copy.index).or_default().saved);
+        let (table, saved) = (&self.store.table, &mut recorder.owners.get_or_insert_default(copy.index).saved);
         if saved.is_superset(replica.get_seen()) {
             return 0;
         }
@@ -425,7 +431,7 @@ impl ReplicaStore {
             recorder.disk = DiskState::Failed(env.now + recorder.failure_backoff);
             recorder.failure_backoff = MAX_FAILURE_BACKOFF.min(2 * recorder.failure_backoff);
             (recorder.frame, recorder.file, recorder.copy) = Default::default();
-            recorder.owners.values_mut().for_each(|owner| owner.saved = DotSet::default());
+            recorder.owners.iter_mut().for_each(|owner| owner.saved = DotSet::default());
         }
         env.timers.schedule(Timer::Checkpoint, env.now);
     }

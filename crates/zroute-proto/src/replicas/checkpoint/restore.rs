@@ -6,7 +6,7 @@ use zroute_table::MAX_OWNERS;
 
 use super::detached::{DETACHED_STATE, DetachedReplica};
 use super::get_author;
-use crate::checkpoint::{Frame, Record, RowPage, ShutdownRecord};
+use crate::checkpoint::{Frame, Origin, Record, RowPage, ShutdownRecord};
 use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
@@ -37,10 +37,9 @@ impl ReplicaStore {
             self.prefetch_transactions(&records);
             for record in records {
                 match record {
-                    Record::Transaction { owner, first_dot, change_count, changes } => {
-                        let versions = first_dot.version..first_dot.version + u64::from(change_count);
+                    Record::Transaction { origin: Origin { owner, dots }, changes } => {
                         let changes = ChangeStream::Decompressed(changes);
-                        self.restore_transaction(env, owner, first_dot.writer.get_dots(versions), &changes);
+                        self.restore_transaction(env, owner, dots, &changes);
                     }
                     Record::LargeTransaction(transaction) => {
                         let Some((header, changes)) = transaction.as_deref() else { continue };
@@ -62,8 +61,8 @@ impl ReplicaStore {
 
     fn prefetch_transactions(&self, records: &[Record]) {
         self.store.prefetch_changes(records.iter().filter_map(|record| match record {
-            Record::Transaction { owner, changes, .. } => {
-                self.detached.get_index(*owner).zip(ChangeIter(changes).next())
+            Record::Transaction { origin, changes } => {
+                self.detached.get_index(origin.owner).zip(ChangeIter(changes).next())
             }
             _ => None,
         }));

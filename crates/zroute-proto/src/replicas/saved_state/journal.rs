@@ -16,6 +16,7 @@ use crate::identity::deletes::WriterDeletes;
 use crate::identity::dots::{Dot, DotRange, DotSet};
 use crate::identity::history::{History, HistoryDelta};
 use crate::identity::removal::Removal;
+use crate::identity::tombstones::Tombstones;
 use crate::limits::VERSION_LIMIT;
 use crate::replicas::ReplicaStore;
 use crate::replicas::owner_state::OwnerState;
@@ -55,15 +56,9 @@ pub(crate) struct SavedBase {
     pub unfinished_merge: Option<Box<DotSet>>,
 }
 
-/// Returns the first dot of the last writer that has not been seen.
-fn get_watermark(history: &History) -> Dot {
-    let writer = history.get_lineage().get_last_writer();
-    writer.get_dot(history.get_watermark(writer))
-}
-
 impl SavedReplica {
     fn from_member(member: &OwnerState, history: &History) -> Self {
-        let (replica, watermark) = (&member.replica, get_watermark(history));
+        let (replica, watermark) = (&member.replica, history.get_last_watermark());
         let base = Some(Box::new(SavedBase {
             watermark_start: Dot { version: watermark.version.min(VERSION_LIMIT - 1), ..watermark },
             live_boot_id: history.get_live_boot_id(),
@@ -138,23 +133,27 @@ impl ReplicaStore {
             table.clear_owner_journal(index);
             self.saved_state.has_unsaved_replica = true;
         }
-        table.set_owner_watermark(index, get_watermark(&member.replica.history).version);
+        table.set_owner_watermark(index, member.replica.history.get_last_watermark().version);
     }
 
-    /// Saves applied changes with the next commit. `deletes` has their tombstones, and none is a control change.
+    /// Saves applied changes with the next commit. None of their `tombstones` is of a control change.
     #[inline]
-    pub(in crate::replicas) fn save_changes(&mut self, index: OwnerIndex, dots: DotRange, deletes: WriterDeletes) {
+    pub(in crate::replicas) fn save_changes(&mut self, index: OwnerIndex, dots: DotRange, tombstones: Tombstones) {
         let replica = &self.members[index].replica;
         if replica.is_loading || self.has_overflow(index) {
             return;
         }
-        let watermark = get_watermark(&replica.history);
+        let watermark = replica.history.get_last_watermark();
         self.store.table.set_owner_watermark(index, watermark.version);
         let is_below_watermark = dots.writer == watermark.writer && dots.end <= watermark.version;
-        if is_below_watermark && deletes.tombstones.is_empty() && !replica.siblings.has_changes() {
-            return;
+        if !is_below_watermark || !tombstones.is_empty() || replica.siblings.has_changes() {
+            self.append_changes(index, dots, is_below_watermark, tombstones);
         }
-        let deletes = Vec::from_iter((!deletes.tombstones.is_empty()).then_some(deletes));
+    }
+
+    fn append_changes(&mut self, index: OwnerIndex, dots: DotRange, is_below_watermark: bool, tombstones: Tombstones) {
+        let deletes = WriterDeletes { writer: dots.writer, forgotten: 0, replacement: 0, tombstones };
+        let deletes = if deletes.tombstones.is_empty() { Vec::new() } else { vec![deletes] };
         let described = if is_below_watermark { DotSet::default() } else { dots.into() };
         let history = HistoryDelta { described, deletes, ..HistoryDelta::default() };
         let siblings = self.members[index].replica.siblings.take_changes();

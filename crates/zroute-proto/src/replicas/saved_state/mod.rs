@@ -35,6 +35,8 @@ pub(crate) const FORMAT_VERSION: u8 = 3;
 /// file system.
 pub(crate) const PADDED_OWNER_BYTES: usize = 64;
 pub(crate) const PADDED_NODE_BYTES: usize = 186;
+/// Suffices for an entry of a journal, with the tombstones that a replica keeps.
+const TYPICAL_ENTRY_BYTES: usize = 1000;
 /// Interval at which the node records that it still runs.
 const RUN_TIME_INTERVAL: Duration = millis(1000);
 
@@ -86,7 +88,7 @@ pub(crate) struct SavedOwner {
 }
 
 pub(crate) fn encode_state(state: &impl Serialize) -> Vec<u8> {
-    append_checksum(encode_into(Vec::new(), state))
+    append_checksum(encode_into(Vec::with_capacity(TYPICAL_ENTRY_BYTES), state))
 }
 
 pub(crate) fn encode_padded_state(state: &impl Serialize, byte_count: usize) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use super::{RowStore, decode_row, get_id, get_record, get_record_owner, get_trie_kind, is_indexed};
 use crate::{
     OwnerIndex,
-    layout::{directory::TrieKind, hash_id},
+    layout::directory::TrieKind,
     writer::{heap::Heap, trie::Toggle},
 };
 
@@ -11,7 +11,8 @@ impl RowStore {
     /// Indexes a validated current record of a previous writer, and queues the change that its trie still lacks.
     pub(in crate::writer) fn adopt_record(&mut self, heap: &mut Heap, offset: usize, is_in_trie: bool) {
         let (header, id) = (get_record(heap, offset).0, get_id(heap, offset as u32));
-        let id_hash = hash_id(id, self.seed);
+        let slot = self.find_slot(heap, OwnerIndex(get_record_owner(heap, offset)), id);
+        let id_hash = slot.id_hash;
         if is_in_trie {
             self.count_route(get_record_owner(heap, offset), get_trie_kind(heap, offset), false);
         }
@@ -23,7 +24,7 @@ impl RowStore {
             (is_routed, _) => self.set_routed(heap, offset, is_routed),
         }
         // A kill within a move leaves both records. No reader has seen a change, so either may stay.
-        let Some(mut other) = self.insert_record(heap, header, offset, id, id_hash) else { return };
+        let Some(mut other) = self.insert_record(heap, header, offset, slot) else { return };
         let get_version = |offset| decode_row(heap, offset).version;
         if (get_version(other), !is_in_trie) > (get_version(offset), false) {
             self.redirect_id(

@@ -3,22 +3,26 @@
 mod adoption;
 mod app_runs;
 mod host_claims;
+mod prefetch;
 mod records;
 mod unrouted;
 
-use arrayvec::ArrayVec;
-
 pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
-use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, is_indexed, summarize_row};
+pub use self::prefetch::UpcomingChange;
+pub(super) use self::prefetch::visit_batches;
+use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, has_text, is_indexed, summarize_row};
 pub(super) use self::records::{decode_row, get_app, get_record, get_record_owner, get_trie_kind, have_same_app};
 use self::unrouted::UnroutedRows;
 use super::{
-    block_cache::PrefetchCounts, heap::Heap, hosts::RecordChange, id_index::IdIndex, templates::Templates, trie::Toggle,
+    heap::Heap,
+    hosts::RecordChange,
+    id_index::{IdIndex, Position},
+    templates::Templates,
+    trie::Toggle,
 };
 use crate::{
     OwnerIndex, RegionIndex, Row, RowSummary, Standing, Withdrawal,
-    label::pack_words,
     layout::{
         directory::TrieKind,
         hash_id, hash_label,
@@ -28,7 +32,6 @@ use crate::{
         },
         trie::{Entry, Key},
     },
-    shared_memory::WORD_BYTES,
 };
 
 pub(super) struct Owner {
@@ -41,6 +44,23 @@ pub(super) struct Owner {
     are_hosts_confirmed: bool,
     /// The offsets of the owner's records, by the hash of their ID.
     records: IdIndex,
+}
+
+/// The result of [`Writer::find_row`](crate::Writer::find_row). It is valid until the next change of that writer's rows.
+#[derive(Clone, Copy, Debug)]
+pub struct RowSlot {
+    owner: OwnerIndex,
+    id_hash: u32,
+    found: Option<(Position, u32)>,
+    revision: u32,
+}
+
+impl RowSlot {
+    /// Returns the owner that was searched.
+    #[inline]
+    pub fn get_owner(self) -> OwnerIndex {
+        self.owner
+    }
 }
 
 #[derive(Default)]
@@ -61,13 +81,13 @@ pub(super) struct RowStore {
     pub(super) templates: Templates,
     pub(super) unrouted_rows: UnroutedRows,
     owners: Vec<Option<Owner>>,
+    /// It changes with every change of an owner's `records`.
+    revision: u32,
     index_byte_count: usize,
     record_bytes: Vec<u8>,
 }
 
 const PREFETCH_DISTANCE: usize = 16;
-/// The index searches whose cache misses are overlapped.
-const PREFETCH_BATCH_ROWS: usize = 32;
 const VALID_OWNER: &str = "the owner index was returned by add_owner and not removed";
 
 /// Moves an index to a table for `capacity` rows.
@@ -127,6 +147,7 @@ impl RowStore {
         });
     }
 
+    #[inline]
     pub(super) fn get_owner(&self, owner: OwnerIndex) -> &Owner {
         self.owners[usize::from(owner.0)].as_ref().expect(VALID_OWNER)
     }
@@ -141,32 +162,47 @@ impl RowStore {
     }
 
     /// Panics unless `owner` is in use.
+    #[inline]
     pub(super) fn check_owner(&self, owner: OwnerIndex) {
         self.get_owner(owner);
     }
 
+    #[inline]
     fn get_owner_mut(&mut self, owner: OwnerIndex) -> &mut Owner {
         self.owners[usize::from(owner.0)].as_mut().expect(VALID_OWNER)
     }
 
+    #[inline]
     pub(super) fn get_row_count(&self, owner: OwnerIndex) -> usize {
         self.get_owner(owner).records.get_row_count()
     }
 
-    pub(super) fn get_row<'a>(&self, heap: &'a Heap, owner: OwnerIndex, id: &str) -> Option<Row<'a>> {
-        Some(decode_row(heap, self.find_record(heap, owner, id)?))
+    #[inline]
+    pub(super) fn find_slot(&self, heap: &Heap, owner: OwnerIndex, id: &[u8]) -> RowSlot {
+        let id_hash = hash_id(id, self.seed);
+        let found = self.get_owner(owner).records.find(id_hash, |offset| has_id(heap, offset, id));
+        RowSlot { owner, id_hash, found, revision: self.revision }
+    }
+
+    /// Returns the offset of the record in `slot`.
+    #[inline]
+    fn get_offset(&self, slot: RowSlot) -> Option<usize> {
+        assert!(slot.revision == self.revision, "the rows have changed since find_row returned the slot");
+        slot.found.map(|found| found.1 as usize)
     }
 
     #[inline]
-    pub(super) fn get_row_summary(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<RowSummary> {
-        Some(summarize_row(heap, self.find_record(heap, owner, id)?))
+    pub(super) fn get_row<'a>(&self, heap: &'a Heap, slot: RowSlot) -> Option<Row<'a>> {
+        Some(decode_row(heap, self.get_offset(slot)?))
     }
 
     #[inline]
+    pub(super) fn get_row_summary(&self, heap: &Heap, slot: RowSlot) -> Option<RowSummary> {
+        Some(summarize_row(heap, self.get_offset(slot)?))
+    }
+
     pub(super) fn find_record(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<usize> {
-        let hash = hash_id(id.as_bytes(), self.seed);
-        let (_, offset) = self.get_owner(owner).records.find(hash, |offset| has_id(heap, offset, id.as_bytes()))?;
-        Some(offset as usize)
+        self.get_offset(self.find_slot(heap, owner, id.as_bytes()))
     }
 
     pub(super) fn get_withdrawal(&self, heap: &Heap, owner: OwnerIndex, id: &str) -> Option<Withdrawal> {
@@ -204,37 +240,6 @@ impl RowStore {
         }
     }
 
-    /// Each step is a short loop over many rows, so that its misses overlap in the processor's reorder buffer.
-    pub(super) fn prefetch_rows<'a>(&self, heap: &Heap, mut keys: impl Iterator<Item = (OwnerIndex, &'a str)>) {
-        let (words, mut counts) = (heap.memory.get_words(), PrefetchCounts::default());
-        loop {
-            let searches: ArrayVec<_, PREFETCH_BATCH_ROWS> = (keys.by_ref().take(PREFETCH_BATCH_ROWS))
-                .map(|(owner, id)| (owner, hash_id(id.as_bytes(), self.seed)))
-                .collect();
-            // A search branches on its bucket, which would keep the next search's miss from starting.
-            let buckets = searches.iter().map(|&(owner, hash)| self.get_owner(owner).records.load_home_bucket(hash));
-            std::hint::black_box(buckets.fold(0, u32::wrapping_add));
-            let offsets: ArrayVec<u32, PREFETCH_BATCH_ROWS> = (searches.iter())
-                .filter_map(|&(owner, hash)| self.get_owner(owner).records.find(hash, |_| true).map(|found| found.1))
-                .collect();
-            offsets.iter().for_each(|&offset| prefetch_record(words, offset as usize));
-            offsets.iter().for_each(|&offset| heap.prefetch_mark(offset as usize));
-            let headers: ArrayVec<_, PREFETCH_BATCH_ROWS> =
-                offsets.iter().map(|&offset| RecordHeader(heap.memory.load(offset as usize))).collect();
-            let templates: ArrayVec<_, PREFETCH_BATCH_ROWS> =
-                headers.iter().filter_map(|header| header.get_template()).collect();
-            self.templates.prefetch_templates(heap, &templates);
-            // A row's next record probably has the size of its current one.
-            let mut sizes: ArrayVec<_, PREFETCH_BATCH_ROWS> =
-                headers.iter().map(|header| header.get_word_count()).collect();
-            sizes.extend((offsets.len()..searches.len()).map(|_| self.record_bytes.len() / WORD_BYTES));
-            heap.prefetch_allocations(&sizes, &mut counts, |offset| heap.prefetch_mark(offset));
-            if !searches.is_full() {
-                return;
-            }
-        }
-    }
-
     pub(super) fn iter_rows<'a>(
         &'a self,
         heap: &'a Heap,
@@ -250,21 +255,30 @@ impl RowStore {
             .map(|offset| decode_row(heap, offset))
     }
 
-    pub(super) fn upsert_row(&mut self, heap: &mut Heap, owner: OwnerIndex, row: &Row<'_>) {
+    /// `slot` is that of the ID of `row`.
+    pub(super) fn upsert_row(&mut self, heap: &mut Heap, slot: RowSlot, row: &Row<'_>) {
+        let RowSlot { owner, id_hash, .. } = slot;
         let (app_hash, app_run) = self.app_runs.record_change(row.app.as_bytes(), self.seed);
-        let id_hash = hash_id(row.id.as_bytes(), self.seed);
-        self.templates.reserve_rows(self.row_count);
-        let template = self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()));
+        // A change of the state, address or health needs no search for a template.
+        let template = match self.get_offset(slot).filter(|&offset| has_text(heap, offset, row.app, row.metadata)) {
+            Some(offset) => {
+                RecordHeader(heap.memory.load(offset)).get_template().inspect(|&index| self.templates.retain(index))
+            }
+            None => {
+                self.templates.reserve_rows(self.row_count);
+                self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()))
+            }
+        };
         let header = RecordHeader::new(owner.0, row, template);
         encode_record(header, owner.0, row, &mut self.record_bytes);
         let offset = heap.allocate(header.get_word_count());
-        heap.memory.store_all(offset, pack_words(&self.record_bytes));
+        heap.memory.store_all(offset, self.record_bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)));
         heap.memory.store(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) | ADDED_FLAG);
         heap.mark_record(offset, true);
         self.added_records.push(offset as u32);
 
         let region = self.get_owner(owner).region;
-        if let Some(replaced) = self.insert_record(heap, header, offset, row.id.as_bytes(), id_hash) {
+        if let Some(replaced) = self.insert_record(heap, header, offset, slot) {
             self.discard_record(heap, replaced, id_hash);
         }
         let key = Key::new(region.0, owner.0, id_hash);
@@ -278,34 +292,34 @@ impl RowStore {
         }
     }
 
-    /// Adds a record to its owner's index, and returns the one with the same ID, which the caller must discard.
+    /// Puts a record in the `slot` of its ID, and returns the one that was there, which the caller must discard.
     #[inline(always)]
-    fn insert_record(
-        &mut self,
-        heap: &Heap,
-        header: RecordHeader,
-        offset: usize,
-        id: &[u8],
-        id_hash: u32,
-    ) -> Option<usize> {
+    fn insert_record(&mut self, heap: &Heap, header: RecordHeader, offset: usize, slot: RowSlot) -> Option<usize> {
         self.count_hosts(heap, offset, 1);
         let Owner { record_word_count, records, .. } =
-            self.owners[usize::from(get_record_owner(heap, offset))].as_mut().expect(VALID_OWNER);
+            self.owners[usize::from(slot.owner.0)].as_mut().expect(VALID_OWNER);
         *record_word_count += header.get_word_count();
-        self.row_count += 1;
-        if let Some((position, replaced)) = records.find(id_hash, |offset| has_id(heap, offset, id)) {
+        (self.row_count, self.revision) = (self.row_count + 1, self.revision.wrapping_add(1));
+        if let Some((position, replaced)) = slot.found {
             records.replace(position, offset as u32);
             return Some(replaced as usize);
         }
         self.index_byte_count += grow_index(records, heap, self.seed, records.get_row_count() + 1);
-        records.insert(id_hash, offset as u32);
+        records.insert(slot.id_hash, offset as u32);
         None
+    }
+
+    /// Returns an owner's index for a change, which ends the validity of every [`RowSlot`].
+    #[inline]
+    fn get_records_mut(&mut self, owner: OwnerIndex) -> &mut IdIndex {
+        self.revision = self.revision.wrapping_add(1);
+        &mut self.get_owner_mut(owner).records
     }
 
     /// Sizes the owner's index for at least `row_count` rows.
     pub(super) fn reserve_rows(&mut self, heap: &Heap, owner: OwnerIndex, row_count: usize) {
-        let records = &mut self.owners[usize::from(owner.0)].as_mut().expect(VALID_OWNER).records;
-        self.index_byte_count += grow_index(records, heap, self.seed, row_count);
+        let seed = self.seed;
+        self.index_byte_count += grow_index(self.get_records_mut(owner), heap, seed, row_count);
     }
 
     /// Counts a record that enters or leaves a trie.
@@ -331,26 +345,26 @@ impl RowStore {
     }
 
     fn redirect_id(&mut self, owner: OwnerIndex, id_hash: u32, offset: usize, new_offset: usize) {
-        let records = &mut self.get_owner_mut(owner).records;
+        let records = self.get_records_mut(owner);
         let (position, _) = records.find(id_hash, |found| found as usize == offset).expect("the record is current");
         records.replace(position, new_offset as u32);
     }
 
-    pub(super) fn delete_row(&mut self, heap: &mut Heap, owner: OwnerIndex, id: &str) {
-        let (seed, id) = (self.seed, id.as_bytes());
-        let (records, id_hash) = (&mut self.get_owner_mut(owner).records, hash_id(id, seed));
-        let Some((position, offset)) = records.find(id_hash, |offset| has_id(heap, offset, id)) else { return };
+    pub(super) fn delete_row(&mut self, heap: &mut Heap, slot: RowSlot) {
+        let Some((offset, (position, _))) = self.get_offset(slot).zip(slot.found) else { return };
+        let (seed, id_hash) = (self.seed, slot.id_hash);
+        let records = self.get_records_mut(slot.owner);
         records.remove(id_hash, position);
         let previous_size = records.get_byte_count();
         if records.get_capacity() > 6 * (records.get_row_count() + 8) {
             resize_index(records, heap, seed, 2 * records.get_row_count());
         }
         self.index_byte_count -= previous_size - records.get_byte_count();
-        self.discard_record(heap, offset as usize, id_hash);
+        self.discard_record(heap, offset, id_hash);
     }
 
     pub(super) fn delete_all_rows(&mut self, heap: &mut Heap, owner: OwnerIndex) {
-        let records = std::mem::take(&mut self.get_owner_mut(owner).records);
+        let records = std::mem::take(self.get_records_mut(owner));
         self.index_byte_count -= records.get_byte_count();
         let mut upcoming = records.iter_offsets().skip(PREFETCH_DISTANCE);
         for offset in records.iter_offsets() {

@@ -34,6 +34,18 @@ pub(in crate::writer) fn get_app(heap: &Heap, offset: usize) -> &[u8] {
     header.get_template().map_or_else(|| &bytes[app..id], |index| decode_template(get_template(heap, index)).0)
 }
 
+/// Returns whether the record at `offset` has `app` and `metadata`.
+#[inline(always)]
+pub(super) fn has_text(heap: &Heap, offset: usize, app: &str, metadata: &[u8]) -> bool {
+    let (header, bytes) = get_record(heap, offset);
+    let [app_start, id_start, metadata_start, end] = header.get_text_offsets();
+    let stored = match header.get_template() {
+        Some(index) => decode_template(get_template(heap, index)),
+        None => (&bytes[app_start..id_start], &bytes[metadata_start..end]),
+    };
+    are_labels_equal(stored.0, app.as_bytes()) && are_labels_equal(stored.1, metadata)
+}
+
 #[inline(always)]
 pub(in crate::writer) fn have_same_app(heap: &Heap, left: usize, right: usize) -> bool {
     let get_index = |offset| RecordHeader(heap.memory.load(offset)).get_template();
@@ -72,6 +84,7 @@ pub(super) fn get_withdrawal(heap: &Heap, offset: usize) -> Option<Withdrawal> {
     is_withdrawn(heap, offset).then_some(if is_stop { Withdrawal::Stop } else { Withdrawal::Failure })
 }
 
+#[inline]
 pub(super) fn is_indexed(heap: &Heap, offset: usize) -> bool {
     is_record_indexed(get_record(heap, offset).1) && !is_withdrawn(heap, offset)
 }
