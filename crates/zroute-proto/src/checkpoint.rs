@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::WRITER_ID_LIMIT;
 
 use crate::data::change::validate_changes;
-use crate::data::compression::{BlockWriter, append_block, read_block};
+use crate::data::compression::{append_fast_block, read_block};
 use crate::data::label::{NodeId, is_label};
 use crate::data::rope::Rope;
 use crate::data::snapshot::Snapshot;
@@ -30,6 +30,8 @@ const FORMAT_VERSION: u8 = 1;
 /// It exceeds the recorder's buffer, one page, and the largest sets and history of a replica.
 const MAX_FRAME_BYTES: usize = 64 << 20;
 const LENGTH_BYTES: usize = size_of::<u32>();
+/// The allocator maps a larger buffer by itself, with a page fault for each page.
+const MAX_PRESIZED_BYTES: usize = 250 << 10;
 
 /// The most files that a driver keeps. Beyond it, it deletes the second oldest, since the oldest is the complete one.
 pub const MAX_FILE_COUNT: usize = 4;
@@ -149,6 +151,14 @@ pub(crate) struct FrameBuilder {
 }
 
 impl FrameBuilder {
+    /// Returns the frame so far, and continues with buffers for one of that size.
+    pub(crate) fn take_frame(&mut self) -> Self {
+        let create_buffer = |bytes: &[u8]| Vec::with_capacity((bytes.len() + bytes.len() / 8).min(MAX_PRESIZED_BYTES));
+        let next =
+            Self { records: create_buffer(&self.records), changes: create_buffer(&self.changes), ..Self::default() };
+        std::mem::replace(self, next)
+    }
+
     /// Appends `record`, whose `changes` are passed apart from it. Returns the size of both.
     #[inline]
     pub(crate) fn push_record(&mut self, record: &Record, changes: &[u8]) -> usize {
@@ -182,8 +192,8 @@ pub struct CheckpointWrite {
 impl CheckpointWrite {
     /// Returns the bytes of the frame. This compresses them, so call it on the thread that writes them.
     pub fn encode(&self) -> Vec<u8> {
-        let records = append_block(Vec::new(), &self.frame.records);
-        let changes = BlockWriter::default().append_block(Vec::new(), self.frame.changes.as_slice());
+        let records = append_fast_block(Vec::new(), &self.frame.records);
+        let changes = append_fast_block(Vec::new(), &self.frame.changes);
         let large_transactions = &self.frame.large_transactions;
         let mut frame = Vec::with_capacity(self.frame.count_bytes());
         frame.extend([0; LENGTH_BYTES]);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::{ClockId, clock_gettime};
 use zroute_proto::wire::{Datagram, LinkRecord, MapEntry, Notice};
 use zroute_proto::{
     ChangeRecorder, Channel, Config, ConnectionId, Event, KEPT_TOMBSTONE_COUNT, Network, Node, NodeId, Startup, Time,
@@ -144,7 +144,7 @@ fn generate_single_changes(
 }
 
 fn read_thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 /// Delivers `input` and does one slice of work. Returns whether more work is due.

@@ -14,7 +14,7 @@ use super::change::MAX_CHANGE_BYTES;
 use super::change_columns::{compress_changes, decompress_changes, skip_changes};
 use super::item_columns::{compress_items, decompress_items};
 use super::rope::Rope;
-use super::zstd_frame::{compress_bytes, decompress_into, report_failure};
+use super::zstd_frame::{compress_bytes, compress_bytes_quickly, decompress_into, report_failure};
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MIN_COMPRESSED_CHANGE_BYTES;
 use crate::rejection::{InputError, RejectionReason};
@@ -30,6 +30,11 @@ const MAX_VARINT_BYTES: usize = 10;
 /// First bytes of the frames in columns. No zstd frame starts with either.
 const CHANGES_TAG: u8 = 0;
 const ITEMS_TAG: u8 = 1;
+
+/// Appends `raw` as a block. Changes take about twice the size of their columns, in a fifth of the time.
+pub(crate) fn append_fast_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
+    BlockWriter::new(Layout::FastBytes).append_block(output, raw)
+}
 
 /// Appends `raw`, which has no form in columns, as a block.
 pub(crate) fn append_block(output: Vec<u8>, raw: &[u8]) -> Vec<u8> {
@@ -52,6 +57,8 @@ pub(crate) fn append_item_block(output: Vec<u8>, items: &[u8]) -> Vec<u8> {
 #[derive(Clone, Copy, Debug)]
 enum Layout {
     Bytes,
+    /// Any bytes, for which time matters more than size.
+    FastBytes,
     Items,
     /// Changes, of which the next whole one starts at this offset in the block.
     Changes(usize),
@@ -108,6 +115,7 @@ impl BlockWriter {
     fn compress_chunk(&mut self, raw: &(impl RawContent + ?Sized), chunk: &[u8]) -> Vec<u8> {
         let change_offset = match self.layout {
             Layout::Bytes => return compress_bytes(chunk),
+            Layout::FastBytes => return compress_bytes_quickly(chunk),
             Layout::Items => return compress_items(vec![ITEMS_TAG], chunk),
             Layout::Changes(change_offset) if change_offset > self.raw_offset + chunk.len() => {
                 return compress_bytes(chunk);

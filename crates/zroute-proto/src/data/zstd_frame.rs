@@ -10,16 +10,25 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size, get_frame_content
 use crate::rejection::{InputError, RejectionReason};
 
 const ZSTD_LEVEL: i32 = 1;
+/// It codes no literals and skips ahead where it finds no match.
+const FAST_ZSTD_LEVEL: i32 = -8;
 
 thread_local! {
     // Creating a context runs CPUID, which a hypervisor traps at the cost of compressing several packets.
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static FAST_COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(FAST_ZSTD_LEVEL).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
 pub(super) fn compress_bytes(content: &[u8]) -> Vec<u8> {
     let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
+    frame.expect("the output buffer has the worst-case size")
+}
+
+pub(super) fn compress_bytes_quickly(content: &[u8]) -> Vec<u8> {
+    let frame = FAST_COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(content));
     frame.expect("the output buffer has the worst-case size")
 }
 

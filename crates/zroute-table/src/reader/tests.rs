@@ -188,8 +188,8 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = create_table(&directory.path().join("table"), "first");
     let reader = writer.create_reader().unwrap();
-    let mut move_rows = |app: &str| {
-        for id in (0..40).map(|index| index.to_string()) {
+    let mut move_rows = |app: &str, ids: std::ops::Range<usize>| {
+        for id in ids.map(|index| index.to_string()) {
             let (address, state) = (([127, 0, 0, 1], 80).into(), State::Running);
             let row = Row {
                 id: &id,
@@ -208,15 +208,16 @@ fn read_keeps_the_template_of_a_replaced_record_until_it_is_overtaken() {
         }
         writer.commit();
     };
-    // The second time, every row gets the template.
-    (0..2).for_each(|_| move_rows("first-app"));
+    // The first rows of an app get no template, so they leave it again.
+    move_rows("first-app", 0..80);
+    move_rows("unused-app", 0..40);
     let result = reader.read(|snapshot| {
         let root = snapshot
             .find_root(b"first-app", crate::layout::directory::TrieKind::Routes)?
             .expect("the read is not repeated");
         let record = snapshot.load_first_record(root.link)?;
         assert!(record.header.get_template().is_some());
-        (0..10).for_each(|index| move_rows(&format!("other-app-{index}")));
+        (0..10).for_each(|index| move_rows(&format!("other-app-{index}"), 40..80));
         record.has_app(b"first-app")
     });
     assert_eq!(result.or_else(LookupError::into_last_known), Ok(true));

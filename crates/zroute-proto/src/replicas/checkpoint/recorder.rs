@@ -45,6 +45,9 @@ const MIN_FAILURE_BACKOFF: Duration = millis(1000);
 const MAX_FAILURE_BACKOFF: Duration = millis(60_000);
 /// Pages expire with the retention period, so a file is rewritten this many times within it.
 const REWRITES_PER_RETENTION: u32 = 8;
+/// A file is not rewritten within this time of its start, unless it has [`MAX_FILE_RATIO`] times the table's size.
+const MIN_REWRITE_INTERVAL: Duration = millis(120_000);
+const MAX_FILE_RATIO: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DiskState {
@@ -93,6 +96,20 @@ impl FileProgress {
     /// Returns whether the changes take longer to replay than the rewrite's pages.
     fn is_outgrown(&self, env: &Environment) -> bool {
         self.changed_bytes > self.rewritten_bytes.max(env.config.page_limits.max_page_bytes)
+    }
+
+    /// Returns when the changes call for a rewrite. Unless the table is small, one is expensive: it gains nothing after
+    /// a load of new rows, and at a high rate it waits for more changes.
+    ///
+    /// `table_bytes` exceeds the size of the file that it would write.
+    fn get_outgrown_time(&self, env: &Environment, table_bytes: usize) -> Time {
+        match (self.rewritten_bytes + self.changed_bytes) / table_bytes.max(1) {
+            _ if !self.is_outgrown(env) => NEVER,
+            _ if table_bytes <= MAX_PAGE_BYTES => env.now,
+            0 => NEVER,
+            1..MAX_FILE_RATIO => self.started_at + MIN_REWRITE_INTERVAL,
+            _ => env.now,
+        }
     }
 }
 
@@ -223,7 +240,7 @@ impl Recorder {
         let (starts_file, completes_file) = (!self.file.is_created, self.is_rewrite_finished());
         self.file.unwritten_owners.take_if(|_| completes_file);
         (self.file.is_created, self.disk) = (true, DiskState::Writing);
-        CheckpointWrite { starts_file, completes_file, author: get_author(env), frame: std::mem::take(&mut self.frame) }
+        CheckpointWrite { starts_file, completes_file, author: get_author(env), frame: self.frame.take_frame() }
     }
 
     /// Passes the frame to the driver if that is due. Returns when to try again.
@@ -244,12 +261,14 @@ impl Recorder {
     }
 
     /// Returns when the next file begins.
-    fn get_rewrite_time(&self, env: &Environment) -> Time {
+    fn get_rewrite_time(&self, env: &Environment, table_bytes: usize) -> Time {
         match self.disk {
             DiskState::Failed(retry_at) => retry_at,
             _ if self.file.unwritten_owners.is_some() => NEVER,
-            _ if self.file.is_outgrown(env) => env.now,
-            _ => self.file.started_at.saturating_add(env.config.retention / REWRITES_PER_RETENTION),
+            _ => {
+                let renewal_time = self.file.started_at.saturating_add(env.config.retention / REWRITES_PER_RETENTION);
+                renewal_time.min(self.file.get_outgrown_time(env, table_bytes))
+            }
         }
     }
 }
@@ -327,13 +346,15 @@ impl ReplicaStore {
         get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
     ) -> Time {
         let Some(mut recorder) = self.checkpoint.take() else { return NEVER };
-        if recorder.get_rewrite_time(env) <= env.now {
+        let table_bytes = self.store.table.get_live_bytes() + self.store.table.get_shared_bytes();
+        if recorder.get_rewrite_time(env, table_bytes) <= env.now {
             self.begin_file(env, &mut recorder);
         }
         if recorder.get_slice_time() <= env.now {
             self.copy_slice(env, &mut recorder, get_dead_time);
         }
-        let deadline = recorder.flush_frame(env).min(recorder.get_slice_time()).min(recorder.get_rewrite_time(env));
+        let deadline =
+            recorder.flush_frame(env).min(recorder.get_slice_time()).min(recorder.get_rewrite_time(env, table_bytes));
         self.checkpoint = Some(recorder);
         deadline
     }
@@ -441,5 +462,23 @@ impl ReplicaStore {
         let mut recorder = self.checkpoint.take()?;
         recorder.frame.push_record(&Record::Shutdown(self.create_shutdown_record(env)), &[]);
         Some(recorder.take_write(env))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn large_file_is_rewritten_only_once_it_exceeds_the_table() {
+        let env = &Fixture::new().env;
+        let get_time = |rewritten_mib: usize, changed_mib: usize| {
+            let (rewritten_bytes, changed_bytes) = (rewritten_mib << 20, changed_mib << 20);
+            FileProgress { rewritten_bytes, changed_bytes, started_at: env.now, ..FileProgress::default() }
+                .get_outgrown_time(env, 50 << 20)
+        };
+        let times = [get_time(0, 40), get_time(40, 30), get_time(40, 50), get_time(40, 110)];
+        assert_eq!(times, [NEVER, NEVER, env.now + MIN_REWRITE_INTERVAL, env.now]);
     }
 }
