@@ -48,6 +48,8 @@ voided_transactions: "Reports by peers that they quarantined this node's version
     received_message_bytes: "Bytes received on the control, bulk and sync channels",
     duplicate_items: "Flooded items that had been received before",
     retransmitted_datagrams: "Datagrams sent again on request",
+    received_deltas: "Transactions whose omitted fields were restored from the table",
+    verbatim_requests: "Datagrams requested again because the table lacked the fields that they omitted",
     standby_subscriptions: "Subscriptions over a standby link to another region",
     congestion_reports: "Reports by neighbors that a link is congested",
     shed_owners: "Times that a congested link left an owner's transactions to sync",

@@ -22,6 +22,8 @@ pub(crate) const MERGE_GRACE: Duration = millis(30);
 pub(crate) const TABLE_SPACE_RETRY_INTERVAL: Duration = millis(5000);
 /// A pause of a node up to this long unroutes nothing.
 pub(crate) const TOLERATED_PAUSE: Duration = millis(4000);
+/// A live transaction may omit the fields that its row has had for this long. A node that lacks a stop of that age has masked its owner.
+pub(crate) const STABLE_FIELD_AGE: Duration = millis(6000);
 /// The promised time from a server's death until no fresh table routes to it.
 pub(crate) const DEATH_BOUND: Duration = millis(15_000);
 /// Peers mask an owner whose start takes longer. One that only timeouts delay ends earlier, with time for its record to arrive.

@@ -229,6 +229,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members,
+            needs_whole_rows: false,
             load: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };

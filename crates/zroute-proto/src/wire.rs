@@ -33,6 +33,7 @@ pub use self::part::Part;
 pub use self::propagation::{PropagationAnswer, PropagationQuery};
 pub(crate) use self::validation::MAX_NOTICE_BYTES;
 use crate::data::compression::{append_mixed_block, read_block};
+pub use crate::data::compact::{COMPACT_KIND, CompactChange, CompactItem, CompactTransaction, CompactWriter};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest};
 use crate::data::snapshot::Snapshot;

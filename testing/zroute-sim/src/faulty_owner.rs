@@ -1,7 +1,9 @@
 //! Turns a correct node into a faulty owner, by rewriting its datagrams on their way out.
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, PACK_KIND, pack_items, split_items, unpack_items};
+use zroute_proto::wire::{
+    COMPACT_KIND, CompactItem, CompactWriter, Datagram, PACK_KIND, pack_items, split_items, unpack_items,
+};
 use zroute_proto::{Change, Content, NodeId, SealedTransaction, TransactionHeader};
 
 use crate::workload::{APP_NAMES, get_address};
@@ -37,15 +39,37 @@ impl FaultyOwner {
             Datagram::Data { sequence, sent_at_ms, is_urgent, items: &self.rewrite_items(items) }.encode().into();
     }
 
+    fn is_target(&mut self, header: &TransactionHeader) -> bool {
+        header.owner == self.owner && self.target.get_or_insert(*header) == header
+    }
+
+    fn rewrite_compact_item(&mut self, item: &[u8]) -> Bytes {
+        let mut compact = CompactItem::default();
+        compact.decode(item).expect("a node's own compact item is valid");
+        let replacements = Vec::from_iter(compact.iter().map(|transaction| {
+            self.is_target(transaction.header).then(|| encode_invalid_transaction(transaction.header))
+        }));
+        let mut writer = CompactWriter::default();
+        for (transaction, replacement) in compact.iter().zip(&replacements) {
+            let is_written = match replacement {
+                Some(replacement) => writer.push_whole_item(replacement),
+                None => writer.push_transaction(transaction.header, transaction.checksum, transaction.iter_changes()),
+            };
+            assert!(is_written, "the rewritten item exceeds a datagram");
+        }
+        Bytes::copy_from_slice(writer.get_item())
+    }
+
     fn rewrite_items(&mut self, items: &[u8]) -> Vec<u8> {
         let mut rewritten_items = Vec::new();
         for item in split_items(items).flatten() {
             let mut item = Bytes::copy_from_slice(item);
             if item.first() == Some(&PACK_KIND) {
                 item = pack_items(&self.rewrite_items(&unpack_items(&item).expect("a node's own pack is valid")));
+            } else if item.first() == Some(&COMPACT_KIND) {
+                item = self.rewrite_compact_item(&item);
             } else if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
-                && header.owner == self.owner
-                && *self.target.get_or_insert(header) == header
+                && self.is_target(&header)
             {
                 item = encode_invalid_transaction(&header);
             }

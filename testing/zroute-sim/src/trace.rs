@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use zroute_proto::wire::{Datagram, Message, Notice, PACK_KIND, Part, split_items, unpack_items};
+use zroute_proto::wire::{CompactItem, Datagram, Message, Notice, PACK_KIND, Part, split_items, unpack_items};
 use zroute_proto::{Channel, NodeId, SealedTransaction};
 
 use crate::fleet::START_TIME;
@@ -23,6 +23,10 @@ fn describe_item(item: &[u8]) -> String {
         && let Ok(items) = unpack_items(&Bytes::copy_from_slice(item))
     {
         return format!("Pack [{}]", Vec::from_iter(split_items(&items).flatten().map(describe_item)).join(" | "));
+    }
+    let mut compact = CompactItem::default();
+    if compact.decode(item).is_ok() {
+        return format!("Compact {:?}", Vec::from_iter(compact.iter().map(|transaction| transaction.header)));
     }
     match (SealedTransaction::decode(Bytes::copy_from_slice(item)), Notice::decode(item)) {
         (Ok(transaction), _) => format!("{:?}", transaction.header),

@@ -26,6 +26,8 @@ const MAX_RATIO: usize = 32;
 pub(super) const FRAME_BYTES: usize = 128 << 10;
 /// More than any frame of [`FRAME_BYTES`] takes.
 const MAX_COMPRESSED_FRAME_BYTES: usize = 2 * FRAME_BYTES;
+/// The length that an uncompressed block declares.
+pub(super) const UNCOMPRESSED_BLOCK: u8 = 0;
 const MAX_VARINT_BYTES: usize = 10;
 /// First bytes of the frames in columns. No zstd frame starts with either.
 const CHANGES_TAG: u8 = 0;
@@ -160,7 +162,7 @@ impl BlockWriter {
             }
             output.truncate(start);
         }
-        output.push(0);
+        output.push(UNCOMPRESSED_BLOCK);
         (0..raw.count_bytes())
             .step_by(FRAME_BYTES)
             .for_each(|offset| output.extend_from_slice(&raw.read_chunk(offset, FRAME_BYTES)));

@@ -8,18 +8,15 @@ use super::change_columns::{ChangeReader, ChangeWriter, skip_changes};
 use super::columns::{
     Column, ColumnReader, ColumnWriter, DictionaryColumns, DictionaryReader, DictionaryWriter, read_columns,
 };
+use super::compression::UNCOMPRESSED_BLOCK;
 use super::decoder::Decoder;
 use super::encoder::{append_bytes, append_varint};
 use super::label::NodeId;
-use super::transaction::{TRANSACTION_KIND, TransactionHeader, decode_header};
-use crate::encoding::{
-    CHECKSUM_BYTES, HashMap, append_checksum, compare_checksum, count_encoded_bytes, encode_into, get_checksum,
-};
+use super::transaction::{TRANSACTION_KIND, TransactionHeader, split_uncompressed};
+use crate::encoding::{CHECKSUM_BYTES, HashMap, append_checksum, compare_checksum, count_encoded_bytes, get_checksum};
 use crate::identity::dots::WriterId;
 use crate::rejection::InputError;
 
-/// The length that an uncompressed block declares.
-const UNCOMPRESSED_BLOCK: u8 = 0;
 /// The flags of a header, which are stored below its change count.
 const REPLACES_ROUTE_FLAG: usize = 1;
 const ACTOR_FLAG: usize = 2;
@@ -28,10 +25,9 @@ const ACTOR_COLUMNS: DictionaryColumns = DictionaryColumns { indexes: Column::Or
 
 /// Returns the header and the changes of `item`, if it is a transaction that the columns restore exactly.
 fn split_transaction(item: &[u8]) -> Option<(TransactionHeader, &[u8])> {
-    let (content, _) = item.split_last_chunk::<CHECKSUM_BYTES>().filter(|_| item[0] == TRANSACTION_KIND)?;
-    let (header, block) = decode_header(content).ok()?;
-    let changes = block.strip_prefix(&[UNCOMPRESSED_BLOCK])?;
-    let is_canonical = count_encoded_bytes(&(TRANSACTION_KIND, header)) + block.len() == content.len();
+    let (header, changes) = split_uncompressed(item)?;
+    let prefix_bytes = count_encoded_bytes(&(TRANSACTION_KIND, header, UNCOMPRESSED_BLOCK));
+    let is_canonical = prefix_bytes + changes.len() + CHECKSUM_BYTES == item.len();
     (is_canonical && skip_changes(changes, header.change_count as usize)?.is_empty()).then_some((header, changes))
 }
 
@@ -147,9 +143,9 @@ impl<'a> ItemReader<'a> {
         if flagged_count == 0 {
             return reader.get_column(Column::Verbatim).take_bytes();
         }
-        let prefix = (TRANSACTION_KIND, self.read_header(reader, flagged_count)?, UNCOMPRESSED_BLOCK);
-        self.transaction.clear();
-        let mut transaction = encode_into(std::mem::take(&mut self.transaction), &prefix);
+        let mut transaction = std::mem::take(&mut self.transaction);
+        transaction.clear();
+        self.read_header(reader, flagged_count)?.append_uncompressed_prefix(&mut transaction);
         self.changes.read_changes(reader, flagged_count >> FLAG_BITS, &mut transaction, max_length)?;
         self.transaction = append_checksum(transaction);
         self.checksum_sum = self.checksum_sum.wrapping_add(get_checksum(&self.transaction));

@@ -7,6 +7,7 @@ pub(crate) mod change_history;
 pub(crate) mod change_set;
 mod check_results;
 mod columns;
+pub(crate) mod compact;
 pub(crate) mod compression;
 mod decoder;
 mod encoder;

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
 use super::actor::Actor;
 use super::change::validate_changes;
-use super::compression::{BlockWriter, FRAME_BYTES, RawContent, get_raw_length, read_block};
+use super::compression::{BlockWriter, FRAME_BYTES, RawContent, UNCOMPRESSED_BLOCK, get_raw_length, read_block};
 use super::label::NodeId;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, encode_into, verify_checksum};
 use crate::identity::dots::{DotRange, WriterId};
@@ -116,6 +116,12 @@ impl TransactionHeader {
         Ok(change_count)
     }
 
+    /// Appends what precedes the changes of an uncompressed transaction.
+    #[inline]
+    pub(super) fn append_uncompressed_prefix(&self, output: &mut Vec<u8>) {
+        *output = encode_into(std::mem::take(output), &(TRANSACTION_KIND, self, UNCOMPRESSED_BLOCK));
+    }
+
     /// Encodes a transaction from encoded changes, without validating them.
     pub fn encode(&self, changes: &[u8]) -> Bytes {
         self.finish_encoding(changes, BlockWriter::default())
@@ -136,6 +142,14 @@ pub(super) fn decode_header(encoded: &[u8]) -> Result<(TransactionHeader, &[u8])
         return Err(RejectionReason::Malformed.with_detail(format!("a transaction has the item kind {kind}")));
     }
     header.validate().map(|()| (header, rest))
+}
+
+/// Returns the header and the changes of `item`, if it is an uncompressed transaction. It verifies nothing else.
+#[inline]
+pub(super) fn split_uncompressed(item: &[u8]) -> Option<(TransactionHeader, &[u8])> {
+    let (content, _) = item.split_last_chunk::<CHECKSUM_BYTES>().filter(|_| item[0] == TRANSACTION_KIND)?;
+    let (header, block) = decode_header(content).ok()?;
+    Some((header, block.strip_prefix(&[UNCOMPRESSED_BLOCK])?))
 }
 
 /// Returns the owner that a flooded `item` names, if it is a transaction. It verifies nothing.
@@ -173,6 +187,11 @@ impl SealedTransaction {
         Self { header, block: block_end - block_length..block_end, encoded }
     }
 
+    /// Returns a transaction that [`CompactTransaction::restore`](super::compact::CompactTransaction::restore) has verified.
+    pub(crate) fn from_restored(header: TransactionHeader, encoded: Bytes, change_bytes: usize) -> Self {
+        Self::from_converted_header(header, encoded, size_of_val(&UNCOMPRESSED_BLOCK) + change_bytes)
+    }
+
     /// See [`estimate_staged_bytes`].
     pub(crate) fn get_staged_bytes(&self) -> usize {
         estimate_staged_bytes(&self.header, get_raw_length(&self.encoded[self.block.clone()]).unwrap_or(0))
@@ -187,7 +206,14 @@ impl SealedTransaction {
     pub fn validate(self) -> Result<Transaction, InputError> {
         let change_count = self.header.check_change_count()?;
         contain_panic(|| {
-            let changes = read_block(&self.encoded.slice(self.block.clone()), MAX_TRANSACTION_BYTES)?;
+            let mut changes = self.encoded;
+            changes.truncate(self.block.end);
+            changes.advance(self.block.start);
+            if changes.first() == Some(&UNCOMPRESSED_BLOCK) && changes.len() <= MAX_TRANSACTION_BYTES {
+                changes.advance(size_of_val(&UNCOMPRESSED_BLOCK));
+            } else {
+                changes = read_block(&changes, MAX_TRANSACTION_BYTES)?;
+            }
             validate_changes(&changes, change_count)?;
             Ok(Transaction { header: self.header, changes })
         })

@@ -10,10 +10,11 @@ use super::path::Path;
 use super::recent::REPLAY_WINDOW;
 use super::{Context, Flooder};
 use crate::config::FloodingTopology;
+use crate::data::compact::Omissions;
 use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
-use crate::link::{Direction, Link, get_flush_timer};
+use crate::link::{BatchedTransaction, Direction, Link, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
 use crate::state::{Class, Priority};
 use crate::timers::millis;
@@ -34,31 +35,22 @@ impl Flooder {
     ) {
         let item = notice.encode();
         let class = if item.len() <= MAX_LIVE_ITEM_BYTES { Class::Live } else { Class::Control };
-        self.forward_item(cx, &item, class, Priority::Notice, cx.topology.get_index(origin), source);
+        self.forward_notice(cx, &item, class, cx.topology.get_index(origin), source);
     }
 
-    /// Queues a valid item on every link that should carry it.
-    pub(crate) fn forward_item(
+    /// Queues a valid notice on every link that should carry it.
+    pub(crate) fn forward_notice(
         &mut self,
         cx: &mut Context<'_>,
         item: &Bytes,
         class: Class,
-        priority: Priority,
         origin: Option<OwnerIndex>,
         source: Option<ConnectionId>,
     ) {
-        if class == Class::Bulk {
-            return self.forward_bulk_item(cx, item, origin, source, 0);
-        }
         self.seen.insert(cx.env.now, item);
-        let mut path = Path::new(cx, class, origin, source);
-        // Only small transactions take every link. Copies of bulk items or link records would fill the links between
-        // regions, and the queueing would change RTTs and so cause more records.
-        if class == Class::Live && priority != Priority::Notice {
-            path.topology = cx.env.config.tuning.topology;
-        }
+        let path = Path::new(cx, class, origin, source);
         if class == Class::Live {
-            return self.queue_live_item(cx, item, priority, origin, &path);
+            return self.queue_live_item(cx, item, Priority::Notice, Omissions::default(), origin, &path);
         }
         let links = cx.links.iter().filter(|(connection, link)| path.is_primary(*connection, link));
         for connection in links.map(|(connection, _)| connection).collect::<Vec<_>>() {
@@ -66,8 +58,27 @@ impl Flooder {
         }
     }
 
+    /// Adds a valid live transaction to the batches of the links that should carry it.
+    pub(super) fn forward_live_transaction(
+        &mut self,
+        cx: &mut Context<'_>,
+        transaction: &Transaction,
+        item: &Bytes,
+        omissions: Omissions,
+        origin: OwnerIndex,
+        source: Option<ConnectionId>,
+    ) {
+        self.seen.insert(cx.env.now, item);
+        let mut path = Path::new(cx, Class::Live, Some(origin), source);
+        // Only small transactions take every link. Copies of bulk items or link records would fill the links between
+        // regions, and the queueing would change RTTs and so cause more records.
+        path.topology = cx.env.config.tuning.topology;
+        let priority = self.classify_live_transaction(transaction, origin);
+        self.queue_live_item(cx, item, priority, omissions, Some(origin), &path);
+    }
+
     /// Returns the priority of a valid live transaction, and records it if it is a stop.
-    pub(super) fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
+    fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
         let priority = Priority::from_transaction(transaction);
         if let Priority::Stop(_) = priority {
             let dots = transaction.header.get_dots();
@@ -89,7 +100,7 @@ impl Flooder {
         if let priority @ Priority::Stop(_) = self.classify_live_transaction(transaction, origin) {
             let mut path = Path::new(cx, Class::Live, Some(origin), Some(source));
             path.is_down_only = cx.links.get(source).and_then(Link::get_direction) != Some(Direction::Down);
-            self.queue_live_item(cx, item, priority, Some(origin), &path);
+            self.queue_live_item(cx, item, priority, Omissions::default(), Some(origin), &path);
         }
     }
 
@@ -98,6 +109,7 @@ impl Flooder {
         cx: &mut Context<'_>,
         item: &Bytes,
         priority: Priority,
+        omissions: Omissions,
         origin: Option<OwnerIndex>,
         path: &Path,
     ) {
@@ -118,8 +130,8 @@ impl Flooder {
             cx.links.queue_item(item, priority, |connection, link| path.is_primary(connection, link), schedule_flush);
         } else {
             let is_target = |connection, link: &Link| path.is_batch_target(connection, link);
-            let is_stop = matches!(priority, Priority::Stop(_));
-            cx.links.batch_transaction(now, item, is_stop, path.source, is_target, schedule_flush);
+            let transaction = BatchedTransaction { item, is_stop: matches!(priority, Priority::Stop(_)), omissions };
+            cx.links.batch_transaction(now, transaction, path.source, is_target, schedule_flush);
         }
         let is_outbound = path.is_outbound();
         if is_for_standby(item) && !path.is_down_only {

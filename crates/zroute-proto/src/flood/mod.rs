@@ -5,14 +5,18 @@
 
 mod adoption;
 mod bulk;
+#[cfg(test)]
+mod delta_tests;
 mod duplicates;
 mod forward;
 mod offers;
+mod omissions;
 mod parts;
 mod path;
 mod prefetch;
 mod receive;
 mod recent;
+mod restoration;
 mod seen;
 #[cfg(test)]
 mod tests;
@@ -25,9 +29,11 @@ use zroute_table::OwnerIndex;
 use self::bulk::BulkQueue;
 use self::duplicates::DuplicateTransactions;
 use self::offers::Offers;
+use self::omissions::RecentRows;
 use self::parts::PartialTransactions;
 use self::recent::RecentItems;
 use self::seen::SeenItems;
+use crate::data::compact::CompactItem;
 use crate::environment::Environment;
 use crate::identity::dots::Dot;
 use crate::link::{LinkEvent, LinkSet};
@@ -46,7 +52,7 @@ pub(crate) struct Context<'a> {
     pub replicas: &'a mut ReplicaStore,
 }
 
-/// A new notice. The node applies it, and then passes it to [`Flooder::forward_item`] in `class`.
+/// A new notice. The node applies it, and then passes it to [`Flooder::forward_notice`] in `class`.
 #[derive(Debug)]
 pub(crate) struct ReceivedNotice {
     pub notice: Notice,
@@ -57,6 +63,10 @@ pub(crate) struct ReceivedNotice {
 pub(crate) struct Flooder {
     seen: SeenItems,
     recent: RecentItems,
+    own_rows: RecentRows,
+    /// The buffers of the last compact item.
+    compact: CompactItem,
+    needs_whole_rows_until: Time,
     /// One for each link, and for each standby link that has had a subscription.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
     offers: Offers,

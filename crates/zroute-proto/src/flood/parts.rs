@@ -15,7 +15,7 @@ use super::validation::is_quarantined;
 use super::{Context, Flooder};
 use crate::data::rope::Rope;
 use crate::data::stream::{PrefixValidation, Validation};
-use crate::data::transaction::{Transaction, TransactionHeader};
+use crate::data::transaction::TransactionHeader;
 use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
 use crate::identity::dots::WriterId;
@@ -23,7 +23,6 @@ use crate::limits::{MAX_COMPRESSED_PENDING_BYTES, MAX_OWNER_PENDING_BYTES, PART_
 use crate::network::ConnectionId;
 use crate::rejection::{InputError, RejectionReason};
 use crate::replicas::UnvalidatedTransaction;
-use crate::state::Class;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Part;
 
@@ -157,22 +156,6 @@ impl PartialTransactions {
 
 impl Flooder {
     /// Forwards a valid transaction, in parts if it is large.
-    pub(crate) fn forward_transaction(
-        &mut self,
-        cx: &mut Context<'_>,
-        transaction: &Transaction,
-        item: Bytes,
-        class: Class,
-        origin: OwnerIndex,
-        source: Option<ConnectionId>,
-    ) {
-        if class == Class::Bulk {
-            return self.forward_bulk_transaction(cx, &transaction.header, item, origin, source);
-        }
-        let priority = self.classify_live_transaction(transaction, origin);
-        self.forward_item(cx, &item, class, priority, Some(origin), source);
-    }
-
     pub(super) fn forward_bulk_transaction(
         &mut self,
         cx: &mut Context<'_>,

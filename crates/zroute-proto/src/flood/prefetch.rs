@@ -6,6 +6,7 @@
 use std::hint::black_box;
 
 use smallvec::SmallVec;
+use zroute_table::OwnerIndex;
 
 use super::{Context, Flooder};
 use crate::data::transaction::decode_owner;
@@ -33,13 +34,17 @@ impl Flooder {
         keys.retain(|(checksum, _)| !self.seen.contains(*checksum));
         let indexes: SmallVec<[_; MAX_PREFETCHED_ITEMS]> =
             keys.iter().filter_map(|(_, owner)| cx.topology.get_index(*owner)).collect();
-        for member in indexes.iter().map(|index| &cx.replicas[*index]) {
-            black_box((
-                member.replica.history.get_lineage().get_last_writer(),
-                member.replica.digest,
-                member.replica.get_seen().is_empty(),
-            ));
-            black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_purged));
-        }
+        prefetch_members(cx, indexes.into_iter());
+    }
+}
+
+pub(super) fn prefetch_members(cx: &Context<'_>, indexes: impl Iterator<Item = OwnerIndex>) {
+    for member in indexes.map(|index| &cx.replicas[index]) {
+        black_box((
+            member.replica.history.get_lineage().get_last_writer(),
+            member.replica.digest,
+            member.replica.get_seen().is_empty(),
+        ));
+        black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_purged));
     }
 }

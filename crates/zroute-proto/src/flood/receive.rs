@@ -5,6 +5,7 @@ use zroute_table::OwnerIndex;
 
 use super::validation::is_quarantined;
 use super::{Context, Flooder, ReceivedNotice};
+use crate::data::compact::Omissions;
 use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::{SealedTransaction, TRANSACTION_KIND, TransactionHeader};
 use crate::encoding::get_checksum;
@@ -43,9 +44,10 @@ impl Flooder {
         }
         let is_live = channel.is_none() && item.len() <= MAX_LIVE_ITEM_BYTES;
         let result = match item.first() {
-            Some(&TRANSACTION_KIND) => self
-                .handle_transaction(cx, connection, item, if is_live { Class::Live } else { Class::Bulk })
-                .map(|()| None),
+            Some(&TRANSACTION_KIND) => SealedTransaction::decode(item.clone()).and_then(|sealed| {
+                let class = if is_live { Class::Live } else { Class::Bulk };
+                self.handle_transaction(cx, connection, sealed, item, class, Omissions::default()).map(|()| None)
+            }),
             Some(&PART_KIND) if channel == Some(Channel::Bulk) => self.handle_part(cx, connection, item).map(|()| None),
             _ => Notice::decode(item).map(|notice| {
                 Some(ReceivedNotice { notice, class: if is_live { Class::Live } else { Class::Control } })
@@ -74,14 +76,15 @@ impl Flooder {
         is_duplicate
     }
 
-    fn handle_transaction(
+    pub(super) fn handle_transaction(
         &mut self,
         cx: &mut Context<'_>,
         connection: ConnectionId,
+        sealed: SealedTransaction,
         item: &Bytes,
         class: Class,
+        omissions: Omissions,
     ) -> Result<(), InputError> {
-        let sealed = SealedTransaction::decode(item.clone())?;
         let (header, staged_bytes) = (sealed.header, sealed.get_staged_bytes());
         let Some(index) = find_interested_replica(cx, &header) else { return Ok(()) };
         let is_staged = class != Class::Live
@@ -120,7 +123,10 @@ impl Flooder {
                 cx.replicas.defer_transaction(cx.env, index, &header, "rate");
             }
             Ok(transaction) => {
-                self.forward_transaction(cx, &transaction, item.clone(), class, index, Some(connection));
+                match class {
+                    Class::Bulk => self.forward_bulk_transaction(cx, &header, item.clone(), index, Some(connection)),
+                    _ => self.forward_live_transaction(cx, &transaction, item, omissions, index, Some(connection)),
+                }
                 cx.replicas.queue_transaction(cx.env, index, transaction, class);
             }
             Err(error) => {

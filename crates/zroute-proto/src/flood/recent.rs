@@ -12,7 +12,8 @@ use crate::state::Priority;
 use crate::timers::{Time, millis};
 
 pub(super) const REPLAY_WINDOW: Duration = millis(1000);
-const MAX_REPLAY_ITEMS: usize = 4096;
+/// It covers 800 ms at 20,000 changes/s.
+const MAX_REPLAY_ITEMS: usize = 16_384;
 
 #[derive(Debug)]
 struct Entry {
@@ -76,8 +77,8 @@ mod tests {
         }
         assert_eq!(copy_items(&recent, 0, false), Vec::from_iter((1999..3000).map(create_item)));
         assert_eq!(copy_items(&recent, 2995, true), [2996, 2998].map(create_item));
-        (0..5000).for_each(|number| recent.push_item(millis(3000), &create_item(number), Priority::Notice, false));
-        let expected = (5000 - MAX_REPLAY_ITEMS as u64..5000).map(create_item);
+        (0..20_000).for_each(|number| recent.push_item(millis(3000), &create_item(number), Priority::Notice, false));
+        let expected = (20_000 - MAX_REPLAY_ITEMS as u64..20_000).map(create_item);
         assert_eq!(copy_items(&recent, 0, false), Vec::from_iter(expected));
     }
 }

@@ -4,10 +4,13 @@ use bytes::Bytes;
 
 use super::fragments::Reassembly;
 use super::sender_tests::decode_items;
-use super::{Direction, get_flush_timer};
+use super::{BatchedTransaction, Direction, get_flush_timer};
+use crate::data::compact::tests::create_omissions;
+use crate::data::compact::{Omission, Omissions};
 use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::fixture::{Fixture, RecordingNetwork, create_transaction};
 use crate::network::ConnectionId;
+use crate::range_set::RangeSet;
 use crate::timers::millis;
 use crate::wire::Congestion;
 
@@ -28,7 +31,8 @@ fn create_items(count: u64) -> Vec<Bytes> {
 }
 
 fn batch_item(fixture: &mut Fixture, item: &[u8], is_stop: bool, source: Option<ConnectionId>) {
-    fixture.links.batch_transaction(fixture.env.now, item, is_stop, source, |_, _| true, |_, _| {});
+    let transaction = BatchedTransaction { item, is_stop, omissions: Omissions::default() };
+    fixture.links.batch_transaction(fixture.env.now, transaction, source, |_, _| true, |_, _| {});
 }
 
 /// Flushes all links, and returns the items that each has sent.
@@ -77,4 +81,37 @@ fn congested_link_sends_the_stops_of_a_batch_at_once_and_delays_no_other_link() 
     fixture.env.now += millis(50);
     congested.extend(flush_items(&mut fixture)[0].iter().cloned());
     assert!(congested.len() > 1 && items.starts_with(&congested[1..]));
+}
+
+#[test]
+fn link_gets_whole_transactions_once_for_each_request_and_while_it_needs_them() {
+    let (mut fixture, items) = (create_fixture(), create_items(3));
+    fixture.links.links.get_mut(&CONNECTIONS[2]).unwrap().sender.set_whole_rows(true);
+    for item in &items {
+        let transaction = BatchedTransaction { item, is_stop: true, omissions: create_omissions(Omission::Route) };
+        fixture.links.batch_transaction(fixture.env.now, transaction, None, |_, _| true, |_, _| {});
+    }
+    assert_eq!(flush_items(&mut fixture), [vec![], vec![], items.clone()]);
+    let mut sequences = RangeSet::default();
+    sequences.insert(0..1);
+    for expected in [items, vec![]] {
+        fixture.links.handle_verbatim_nack(&mut fixture.env, CONNECTIONS[0], &sequences);
+        assert_eq!(flush_items(&mut fixture), [expected, vec![], vec![]]);
+    }
+    assert_eq!(fixture.env.counters.retransmitted_datagrams, 2);
+}
+
+#[test]
+fn large_transactions_between_compact_ones_are_all_sent() {
+    let (mut fixture, mut items) = (create_fixture(), create_items(300));
+    let Transaction { header, changes } = create_transaction(0);
+    for index in [0, 1, 150, 299] {
+        items[index] =
+            TransactionHeader { change_count: 100, first_version: index as u64, ..header }.encode(&changes.repeat(100));
+    }
+    items.iter().enumerate().for_each(|(index, item)| batch_item(&mut fixture, item, index % 2 == 0, None));
+    let [mut sent, ..] = flush_items(&mut fixture);
+    sent.sort();
+    items.sort();
+    assert_eq!(sent, items);
 }

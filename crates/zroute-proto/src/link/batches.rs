@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::connection::Direction;
-use super::payload::{MIN_PACKED_BYTES, PayloadBuilder, Payloads};
+use super::payload::{CompactPayloads, MIN_PACKED_BYTES, PayloadBuilder, Payloads};
+use crate::data::compact::Omissions;
 use crate::data::transaction::decode_owner;
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
@@ -40,7 +41,22 @@ fn get_direction(group: usize) -> Direction {
     [Direction::Up, Direction::Down].get(group).copied().unwrap_or(Direction::Across)
 }
 
-/// Valid transactions with length prefixes, and the links that send them.
+/// A valid live transaction as its owner has encoded it.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchedTransaction<'a> {
+    pub item: &'a [u8],
+    pub is_stop: bool,
+    pub omissions: Omissions,
+}
+
+/// Transactions with length prefixes, and the omissions of each.
+#[derive(Debug, Default)]
+struct Transactions {
+    items: Vec<u8>,
+    omissions: Vec<Omissions>,
+}
+
+/// Transactions, and the links that send them.
 #[derive(Debug)]
 pub(super) struct OpenBatch {
     direction: Direction,
@@ -49,8 +65,8 @@ pub(super) struct OpenBatch {
     targets: Vec<ConnectionId>,
     /// The link that has delivered all of the transactions, and so needs none.
     sole_source: Option<ConnectionId>,
-    stops: Vec<u8>,
-    ordinary: Vec<u8>,
+    stops: Transactions,
+    ordinary: Transactions,
 }
 
 impl OpenBatch {
@@ -63,7 +79,7 @@ impl OpenBatch {
     }
 
     fn count_bytes(&self) -> usize {
-        self.stops.len() + self.ordinary.len()
+        self.stops.items.len() + self.ordinary.items.len()
     }
 
     /// Returns whether the batch gains from waiting for more transactions.
@@ -73,18 +89,25 @@ impl OpenBatch {
 
     fn seal(mut self) -> SealedBatch {
         self.targets.retain(|target| Some(*target) != self.sole_source);
-        let (stops, ordinary) = (self.stops.into(), self.ordinary.into());
-        SealedBatch { direction: self.direction, targets: self.targets, stops, ordinary, payloads: OnceCell::new() }
+        SealedBatch {
+            targets: self.targets,
+            items: [self.stops.items.as_slice(), &self.ordinary.items].concat().into(),
+            stop_bytes: self.stops.items.len(),
+            omissions: [self.stops.omissions, self.ordinary.omissions].concat(),
+            payloads: Default::default(),
+        }
     }
 }
 
 #[derive(Debug)]
 pub(super) struct SealedBatch {
-    direction: Direction,
     targets: Vec<ConnectionId>,
-    stops: Bytes,
-    ordinary: Bytes,
-    payloads: OnceCell<Payloads>,
+    /// Transactions with length prefixes, starting with `stop_bytes` of stops.
+    items: Bytes,
+    stop_bytes: usize,
+    omissions: Vec<Omissions>,
+    /// With the omissions, and with whole rows.
+    payloads: [OnceCell<Payloads>; 2],
 }
 
 impl SealedBatch {
@@ -93,36 +116,37 @@ impl SealedBatch {
     }
 
     pub(super) fn has_ordinary_transaction(&self) -> bool {
-        !self.ordinary.is_empty()
+        self.stop_bytes < self.items.len()
     }
 
-    /// Returns the datagrams' contents, with the stops first. The first call encodes them.
-    pub(super) fn get_payloads(&self) -> &Payloads {
-        self.payloads.get_or_init(|| {
-            // Bytes between regions are the scarce ones, and many links share the cost of the compression.
-            let min_packed_bytes =
-                if self.direction == Direction::Across { MAX_WHOLE_ITEM_BYTES } else { MIN_PACKED_BYTES };
-            let mut builder = PayloadBuilder::new(self.stops.len() + self.ordinary.len(), min_packed_bytes);
-            for (items, is_urgent) in [(&self.stops, true), (&self.ordinary, false)] {
-                split_items(items).flatten().for_each(|item| _ = builder.push_item(item, is_urgent));
+    /// Returns the datagrams' contents. The first call encodes them.
+    pub(super) fn get_payloads(&self, has_whole_rows: bool) -> &Payloads {
+        self.payloads[usize::from(has_whole_rows)].get_or_init(|| {
+            let (mut compact, mut large) = (CompactPayloads::new(&self.items, self.stop_bytes), PayloadBuilder::new(0));
+            for (item, &omissions) in split_items(&self.items).flatten().zip(&self.omissions) {
+                let is_stop = compact.is_at_stop();
+                if !compact.push_next_item(item, if has_whole_rows { Omissions::default() } else { omissions }) {
+                    large.push_item(item, is_stop);
+                }
             }
-            builder.finish()
+            let mut payloads = compact.finish();
+            payloads.append(&mut large.finish());
+            payloads
         })
     }
 
     /// Yields the transactions, for a link that must queue them.
     pub(super) fn iter_items(&self) -> impl Iterator<Item = (Bytes, Priority)> {
-        [(&self.stops, true), (&self.ordinary, false)].into_iter().flat_map(|(items, is_stop)| {
-            split_items(items).flatten().filter_map(move |item| {
-                let owner = decode_owner(item)?;
-                // A copy, since the queue counts only its own items' bytes, and sheds the others.
-                Some((
-                    Bytes::copy_from_slice(item),
-                    if is_stop { Priority::Stop(owner) } else { Priority::Ordinary(owner) },
-                ))
-            })
-        })
+        let (stops, ordinary) = self.items.split_at(self.stop_bytes);
+        iter_queue_entries(stops, true).chain(iter_queue_entries(ordinary, false))
     }
+}
+
+/// Yields copies of the transactions in `items`, since a queue counts only its own items' bytes, and sheds the others.
+pub(super) fn iter_queue_entries(items: &[u8], is_stop: bool) -> impl Iterator<Item = (Bytes, Priority)> {
+    let get_priority = if is_stop { Priority::Stop } else { Priority::Ordinary };
+    let items = split_items(items).flatten();
+    items.filter_map(move |item| Some((Bytes::copy_from_slice(item), get_priority(decode_owner(item)?))))
 }
 
 #[derive(Debug, Default)]
@@ -142,8 +166,7 @@ impl Batches {
     pub(super) fn push_transaction(
         &mut self,
         now: Time,
-        item: &[u8],
-        is_stop: bool,
+        BatchedTransaction { item, is_stop, omissions }: BatchedTransaction<'_>,
         source: Option<ConnectionId>,
         mut on_queued: impl FnMut(Direction, bool),
     ) {
@@ -151,7 +174,7 @@ impl Batches {
             if targets.iter().any(|target| Some(*target) != source) {
                 let direction = get_direction(group);
                 let index = self.open.iter().position(|batch| batch.targets == *targets).unwrap_or_else(|| {
-                    let (targets, stops, ordinary) = (targets.clone(), Vec::new(), Vec::new());
+                    let (targets, (stops, ordinary)) = (targets.clone(), Default::default());
                     self.open.push(OpenBatch {
                         direction,
                         opened_at: now,
@@ -164,8 +187,9 @@ impl Batches {
                 });
                 let batch = &mut self.open[index];
                 batch.sole_source.take_if(|sole_source| Some(*sole_source) != source);
-                let items = if is_stop { &mut batch.stops } else { &mut batch.ordinary };
-                *items = encode_into(std::mem::take(items), &to_bytes(item));
+                let transactions = if is_stop { &mut batch.stops } else { &mut batch.ordinary };
+                transactions.items = encode_into(std::mem::take(&mut transactions.items), &to_bytes(item));
+                transactions.omissions.push(omissions);
                 on_queued(direction, batch.count_bytes() >= MAX_BATCH_BYTES);
             }
             targets.clear();

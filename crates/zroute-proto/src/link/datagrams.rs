@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::LinkSet;
-use super::batches::{OpenBatch, SealedBatch};
+use super::batches::{BatchedTransaction, OpenBatch, SealedBatch};
 use super::connection::{Direction, Link};
 use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::parents::OVERDUE_TIMEOUT;
@@ -165,6 +165,38 @@ impl LinkSet {
         }
     }
 
+    pub(crate) fn handle_verbatim_nack(
+        &mut self,
+        env: &mut Environment,
+        connection: ConnectionId,
+        sequences: &RangeSet<u64>,
+    ) {
+        if let Some(link) = self.links.get_mut(&connection)
+            && let Some(direction) = link.get_direction()
+        {
+            link.sender.queue_verbatim_transactions(sequences);
+            env.timers.schedule(get_flush_timer(direction), env.now);
+        }
+        self.handle_nack(env, connection, sequences);
+    }
+
+    /// Treats an accepted `Data` datagram as lost, and asks for its transactions as their owners have encoded them.
+    pub(crate) fn request_verbatim_data(&mut self, env: &mut Environment, connection: ConnectionId, sequence: u64) {
+        if let Some(stream) = self.get_stream(connection) {
+            stream.receiver.request_verbatim(env.now, sequence);
+            env.timers.schedule(stream.timer, env.now);
+            env.counters.verbatim_requests += 1;
+        }
+    }
+
+    /// Tells the neighbors whether their compact items must have whole rows.
+    pub(crate) fn set_whole_rows(&mut self, env: &mut Environment, needs_whole_rows: bool) {
+        if !std::mem::replace(&mut self.needs_whole_rows, needs_whole_rows) && needs_whole_rows {
+            self.links.values_mut().for_each(|link| _ = link.request_hello(Duration::ZERO));
+            env.timers.schedule(Timer::Links, env.now);
+        }
+    }
+
     pub(crate) fn handle_congestion(&mut self, env: &mut Environment, connection: ConnectionId, report: Congestion) {
         if let Some(stream) = self.get_stream(connection) {
             stream.sender.handle_congestion(env.now, report);
@@ -244,8 +276,7 @@ impl LinkSet {
     pub(crate) fn batch_transaction(
         &mut self,
         now: Time,
-        item: &[u8],
-        is_stop: bool,
+        transaction: BatchedTransaction<'_>,
         source: Option<ConnectionId>,
         mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
         on_queued: impl FnMut(Direction, bool),
@@ -257,7 +288,7 @@ impl LinkSet {
                 self.batches.add_target(connection, direction, link.flush_delay);
             }
         }
-        self.batches.push_transaction(now, item, is_stop, source, on_queued);
+        self.batches.push_transaction(now, transaction, source, on_queued);
     }
 
     /// Sends `items` on one link with the next flush.

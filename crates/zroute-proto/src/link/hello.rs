@@ -55,6 +55,7 @@ impl LinkSet {
             needs_redundancy: link.get_direction() == Some(Direction::Across)
                 && self.needs_redundancy(link.role.is_sole),
             lacks_members: self.lacks_members,
+            needs_whole_rows: self.needs_whole_rows,
             load: self.load,
             padding,
         })
@@ -102,6 +103,7 @@ impl LinkSet {
             load: hello.load,
         };
         let previous = link.peer.replace(peer);
+        link.sender.set_whole_rows(hello.needs_whole_rows);
         let arrived_at = clock.estimate_arrival(now, hello.sent_at_us, link.last_hello);
         (link.last_hello, link.last_heard_at) = (Some((hello.sent_at_us, arrived_at)), now);
         let is_subscription_confirmed = peer.is_forwarding && !previous.is_some_and(|peer| peer.is_forwarding);

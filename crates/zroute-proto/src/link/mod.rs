@@ -36,6 +36,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use self::backlog::InputBacklog;
+pub(crate) use self::batches::BatchedTransaction;
 use self::batches::Batches;
 use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
@@ -109,6 +110,8 @@ pub(crate) struct LinkSet {
     root: (NodeId, u64),
     /// The last [`LocalView::lacks_members`].
     lacks_members: bool,
+    /// What this node's hellos say in [`Hello::needs_whole_rows`].
+    needs_whole_rows: bool,
     /// Working uplinks, with those that deliver on time first, then in order of preference.
     uplinks: SmallVec<[ConnectionId; 4]>,
     /// When a subscribed uplink was last heard.
@@ -145,6 +148,7 @@ impl LinkSet {
             adjacencies: BTreeMap::new(),
             root: (env.id, env.incarnation),
             lacks_members: false,
+            needs_whole_rows: true,
             uplinks: SmallVec::new(),
             parent_heard_at: Time::ZERO,
             standby: StandbyLinks::default(),

@@ -27,6 +27,8 @@ struct MissingDatagram {
     attempt_count: u8,
     /// Until this time it is requested whatever `attempt_count` is.
     requested_until: Time,
+    /// It has arrived, with a transaction that this node could not restore.
+    needs_verbatim: bool,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,7 @@ impl LiveReceiver {
             nack_at: now,
             attempt_count: 0,
             requested_until,
+            needs_verbatim: false,
         }));
         self.detector.observe_loss(end.saturating_sub(start) as usize);
         self.next_sequence = self.next_sequence.max(end);
@@ -85,16 +88,34 @@ impl LiveReceiver {
         position.is_ok_and(|index| self.missing.remove(index).is_some())
     }
 
-    /// Sends the report and the NACK that are due.
+    /// Makes an accepted datagram missing again, until the sender has queued its transactions verbatim.
+    pub(super) fn request_verbatim(&mut self, now: Time, sequence: u64) {
+        match self.missing.binary_search_by_key(&sequence, |missing| missing.sequence) {
+            Err(index) if self.missing.len() < MAX_RETAINED_DATAGRAMS => self.missing.insert(
+                index,
+                MissingDatagram {
+                    sequence,
+                    nack_at: now,
+                    attempt_count: 0,
+                    requested_until: now,
+                    needs_verbatim: true,
+                },
+            ),
+            _ => self.has_lost_data = true,
+        }
+    }
+
+    /// Sends the report and the NACKs that are due.
     pub(crate) fn run_timers(&mut self, now: Time, rtt: Duration, mut send: impl FnMut(&[u8])) {
         let report = self.pending_report.take().map(Datagram::Congestion);
         let rtt = rtt + self.detector.get_queue_delay();
-        report.into_iter().chain(self.poll_nack(now, rtt)).for_each(|datagram| send(&datagram.encode()));
+        report.into_iter().chain(self.poll_nacks(now, rtt)).for_each(|datagram| send(&datagram.encode()));
     }
 
-    fn poll_nack(&mut self, now: Time, rtt: Duration) -> Option<Datagram<'static>> {
-        let mut sequences = RangeSet::default();
+    fn poll_nacks(&mut self, now: Time, rtt: Duration) -> impl Iterator<Item = Datagram<'static>> + use<> {
+        let (mut lost, mut unrestored) = (RangeSet::default(), RangeSet::default());
         self.missing.retain_mut(|missing| {
+            let sequences = if missing.needs_verbatim { &mut unrestored } else { &mut lost };
             if missing.nack_at > now || sequences.get_ranges().len() >= MAX_NACK_RANGES {
                 return true;
             }
@@ -108,7 +129,8 @@ impl LiveReceiver {
             sequences.insert(missing.sequence..missing.sequence + 1);
             true
         });
-        (!sequences.is_empty()).then_some(Datagram::Nack(sequences))
+        let nack = (!lost.is_empty()).then_some(Datagram::Nack(lost));
+        nack.into_iter().chain((!unrestored.is_empty()).then_some(Datagram::VerbatimNack(unrestored)))
     }
 
     pub(crate) fn get_deadline(&self) -> Time {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::batches::{MAX_BATCH_BYTES, SealedBatch};
+use super::batches::{MAX_BATCH_BYTES, SealedBatch, iter_queue_entries};
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, RECOVERY_TIME, get_timestamp};
-use super::payload::{MIN_PACKED_BYTES, Payload, PayloadBuilder, Payloads};
+use super::payload::{Payload, PayloadBuilder, Payloads};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::SendQueue;
 use crate::data::label::NodeId;
@@ -63,6 +63,7 @@ pub(crate) struct LiveSender {
     queue: SendQueue,
     /// The payloads of shared batches that the next flush sends. The pacers are charged for them.
     admitted: Payloads,
+    needs_whole_rows: bool,
     pacers: Pacers,
     /// The latest datagrams, ending just before `next_sequence`, with the times of their transmission.
     retained: VecDeque<(Time, Payload)>,
@@ -87,6 +88,7 @@ impl LiveSender {
         Self {
             queue: SendQueue::default(),
             admitted: Payloads::new(),
+            needs_whole_rows: true,
             pacers: Pacers { stops: Pacer::new(), ordinary: Pacer::new() },
             retained: VecDeque::new(),
             next_sequence: 0,
@@ -124,6 +126,24 @@ impl LiveSender {
         self.queue.push(item.clone(), priority);
     }
 
+    pub(super) fn set_whole_rows(&mut self, needs_whole_rows: bool) {
+        self.needs_whole_rows = needs_whole_rows;
+    }
+
+    /// Moves the transactions of the compact datagrams among `sequences` to the queue.
+    pub(super) fn queue_verbatim_transactions(&mut self, sequences: &RangeSet<u64>) {
+        for range in sequences.get_ranges() {
+            for (_, index) in self.iter_retained(range.clone()) {
+                let (_, payload) = &mut self.retained[index];
+                if !payload.verbatim_items.is_empty() {
+                    payload.items.clear();
+                    iter_queue_entries(&std::mem::take(&mut payload.verbatim_items), payload.is_urgent)
+                        .for_each(|(item, priority)| self.queue.push(item, priority));
+                }
+            }
+        }
+    }
+
     /// Adds a batch to the next flush. If the rate does not allow all of it at once, its transactions join the queue.
     pub(super) fn push_batch(&mut self, now: Time, batch: &SealedBatch) {
         self.pacers.refill(now);
@@ -131,12 +151,13 @@ impl LiveSender {
             true => (self.queue.has_transaction(), &self.pacers.ordinary),
             false => (self.queue.has_stop(), &self.pacers.stops),
         };
-        let count_bytes = || batch.get_payloads().iter().map(|payload| payload.items.len()).sum();
+        let needs_whole_rows = self.needs_whole_rows;
+        let count_bytes = || batch.get_payloads(needs_whole_rows).iter().map(|payload| payload.items.len()).sum();
         if is_queue_ahead || !pacer.has_credit_for(count_bytes()) || !self.pacers.stops.has_credit() {
             return batch.iter_items().for_each(|(item, priority)| self.queue.push(item, priority));
         }
         self.pacers.charge(count_bytes());
-        self.admitted.extend(batch.get_payloads().iter().cloned());
+        self.admitted.extend(batch.get_payloads(needs_whole_rows).iter().cloned());
     }
 
     /// Transmits the queued items that the rate allows. A tail follows after `tail_delay` unless more data does.
@@ -168,7 +189,7 @@ impl LiveSender {
 
     /// Returns the payloads of the queued items for which there is credit.
     fn drain_queue(&mut self) -> Payloads {
-        let mut builder = PayloadBuilder::new(self.queue.count_bytes(), MIN_PACKED_BYTES);
+        let mut builder = PayloadBuilder::new(self.queue.count_bytes());
         loop {
             while let Some((item, is_urgent)) = self.pop_item() {
                 self.pacers.charge(item.len());
@@ -299,7 +320,7 @@ impl LiveSender {
         for range in requested.get_ranges() {
             self.pacers.refill(now);
             for (sequence, index) in self.iter_retained(range.clone()) {
-                let (_, payload @ Payload { items, is_urgent }) = &self.retained[index];
+                let (_, payload @ Payload { items, is_urgent, .. }) = &self.retained[index];
                 let pacer = if *is_urgent { &mut self.pacers.stops } else { &mut self.pacers.ordinary };
                 if self.retransmit_credit == 0 || (has_stop_backlog && !is_urgent) || !pacer.admit_repair(items.len()) {
                     continue;
@@ -337,6 +358,6 @@ impl LiveSender {
     }
 }
 
-fn encode_data(now: Time, sequence: u64, Payload { items, is_urgent }: &Payload) -> Vec<u8> {
+fn encode_data(now: Time, sequence: u64, Payload { items, is_urgent, .. }: &Payload) -> Vec<u8> {
     Datagram::Data { sequence, sent_at_ms: get_timestamp(now), is_urgent: *is_urgent, items }.encode()
 }

@@ -6,21 +6,26 @@ use rand::{RngExt, SeedableRng};
 
 use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::sender::LiveSender;
+use crate::data::compact::tests::restore_items;
 use crate::data::label::NodeId;
 use crate::state::Priority;
 use crate::timers::{NEVER, millis};
-use crate::wire::{Congestion, Datagram, PACK_KIND, split_items, unpack_items};
+use crate::wire::{COMPACT_KIND, Congestion, Datagram, PACK_KIND, split_items, unpack_items};
 
 const RATE: usize = 100_000;
 const ITEM_BYTES: usize = 100;
 
-/// Returns the items that `datagram` completes.
+/// Returns the items that `datagram` completes, except deltas.
 pub(super) fn decode_items(reassembly: &mut Reassembly, datagram: &[u8]) -> Vec<Bytes> {
     let Datagram::Data { items, .. } = Datagram::decode(datagram).unwrap() else { return Vec::new() };
     let split = |items: &[u8]| split_items(items).map(|item| Bytes::copy_from_slice(item.unwrap())).collect::<Vec<_>>();
     let reassemble =
         |item: Bytes| if item[0] == FRAGMENT_KIND { reassembly.add_fragment(&item).unwrap() } else { Some(item) };
-    let unpack = |item: Bytes| if item[0] == PACK_KIND { split(&unpack_items(&item).unwrap()) } else { vec![item] };
+    let unpack = |item: Bytes| match item[0] {
+        PACK_KIND => split(&unpack_items(&item).unwrap()),
+        COMPACT_KIND => restore_items(&item, None).into_iter().flatten().collect(),
+        _ => vec![item],
+    };
     split(items).into_iter().filter_map(reassemble).flat_map(unpack).collect()
 }
 

@@ -45,11 +45,11 @@ impl Node {
     }
 
     fn dispatch_writer_event(&mut self, event: WriterEvent) {
-        let (id, own_index) = (self.env.id, self.env.own_index);
+        let id = self.env.id;
         match event {
-            WriterEvent::Committed { transaction, encoded, class } => self.with_flooder(|flooder, cx| {
-                flooder.forward_transaction(cx, &transaction, encoded, class, own_index, None)
-            }),
+            WriterEvent::Committed { transaction, encoded, class } => {
+                self.with_flooder(|flooder, cx| flooder.flood_own_transaction(cx, &transaction, encoded, class))
+            }
             WriterEvent::Unrouted { end, class } => self.with_stops(|stops, _| stops.record_own_stop(end, class)),
             WriterEvent::Merged => self.with_stops(|stops, cx| stops.record_inherited_stops(cx.env, cx.replicas)),
             WriterEvent::Announced(notice) => {

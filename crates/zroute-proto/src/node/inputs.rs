@@ -12,12 +12,12 @@ use crate::identity::dots::DotSet;
 use crate::lifecycle::Lifecycle;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::InputError;
-use crate::state::{Class, Priority};
+use crate::state::Class;
 use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
-    ADOPTED_KIND, Datagram, Differences, Hello, MAX_NOTICE_BYTES, Message, Notice, OwnerHead, PACK_KIND, Payload,
-    Phase, Routed, decode_item_origin, split_items, unpack_items,
+    ADOPTED_KIND, COMPACT_KIND, Datagram, Differences, Hello, MAX_NOTICE_BYTES, Message, Notice, OwnerHead, PACK_KIND,
+    Payload, Phase, Routed, decode_item_origin, split_items, unpack_items,
 };
 
 use crate::writer::RecoveryScope;
@@ -54,6 +54,9 @@ impl Node {
             Ok(Datagram::Heartbeats(_)) if !self.links.has_received_padding(connection) => {}
             Ok(Datagram::Heartbeats(packet)) => self.handle_heartbeats(connection, &packet),
             Ok(Datagram::Nack(sequences)) => self.links.handle_nack(&mut self.env, connection, &sequences),
+            Ok(Datagram::VerbatimNack(sequences)) => {
+                self.links.handle_verbatim_nack(&mut self.env, connection, &sequences)
+            }
             Ok(Datagram::StandbyHello(hello)) => self.links.handle_standby_hello(&mut self.env, connection, &hello),
             Ok(Datagram::Congestion(report)) => self.links.handle_congestion(&mut self.env, connection, report),
             Ok(Datagram::Unknown) => self.env.counters.skipped_inputs += 1,
@@ -108,14 +111,18 @@ impl Node {
             return;
         }
         self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, items));
-        let buffer = Bytes::copy_from_slice(items);
-        for item in split_items(&buffer) {
-            match item.map(|item| self.links.reassemble_item(&mut self.env, connection, buffer.slice_ref(item))) {
-                Ok(Some(item)) if item.first() == Some(&PACK_KIND) => {
-                    self.handle_pack(connection, &item, Self::handle_live_item)
+        for item in split_items(items) {
+            match item {
+                Ok(item @ [COMPACT_KIND, ..]) => {
+                    self.with_flooder(|flooder, cx| flooder.handle_compact_item(cx, connection, sequence, item))
                 }
-                Ok(Some(item)) => self.handle_live_item(connection, &item),
-                Ok(None) => {}
+                Ok(item) => match self.links.reassemble_item(&mut self.env, connection, Bytes::copy_from_slice(item)) {
+                    Some(item) if item.first() == Some(&PACK_KIND) => {
+                        self.handle_pack(connection, &item, Self::handle_live_item)
+                    }
+                    Some(item) => self.handle_live_item(connection, &item),
+                    None => {}
+                },
                 Err(error) => self.links.reject_from_link(&mut self.env, connection, error.into(), items),
             }
             self.dispatch_events();
@@ -213,9 +220,7 @@ impl Node {
             }
         };
         let origin = self.topology.get_index(origin);
-        self.with_flooder(|flooder, cx| {
-            flooder.forward_item(cx, item, class, Priority::Notice, origin, Some(connection))
-        });
+        self.with_flooder(|flooder, cx| flooder.forward_notice(cx, item, class, origin, Some(connection)));
         Ok(())
     }
 

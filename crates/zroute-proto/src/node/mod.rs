@@ -78,6 +78,7 @@ impl Node {
         self.links.flush_live_items(&mut self.env, network);
         self.apply_live_transactions();
         self.check_stops();
+        self.with_flooder(|flooder, cx| flooder.update_row_requests(cx, initial_state));
         self.run_link_timers(network);
         self.run_if_due(Timer::OwnRecord, Self::issue_own_record);
         self.run_if_due(Timer::Topology, Self::update_topology);

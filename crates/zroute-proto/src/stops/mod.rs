@@ -18,7 +18,7 @@ use zroute_table::OwnerIndex;
 use self::history::identify_history;
 use self::own::OwnStops;
 use self::replica::ReplicaStops;
-use crate::durations::{FLOOD_GRACE, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT, assert_ascending};
+use crate::durations::{FLOOD_GRACE, STABLE_FIELD_AGE, TOLERATED_PAUSE, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::identity::dots::{Dot, DotSet};
 use crate::owner_map::OwnerMap;
@@ -39,6 +39,7 @@ const CHECK_INTERVAL: Duration = millis(50);
 const PREFETCHED_OWNERS: usize = 64;
 
 const _: () = assert_ascending(&[FLOOD_GRACE, UNMASK_MARGIN, MIN_STOP_GRACE, STOP_TIMEOUT]);
+const _: () = assert_ascending(&[STOP_TIMEOUT.saturating_add(MIN_STOP_GRACE), STABLE_FIELD_AGE]);
 const _: () = assert_ascending(&[TOLERATED_PAUSE, STOP_TIMEOUT, WITHDRAWAL_TIMEOUT]);
 
 /// What the tracker uses.

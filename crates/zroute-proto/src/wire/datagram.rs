@@ -23,7 +23,7 @@ pub enum Datagram<'a> {
         sent_at_ms: u32,
         /// It has a notice or a stop, or a fragment of one. An overloaded receiver discards the others first.
         is_urgent: bool,
-        /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`](super::Notice), a pack of them, or a fragment.
+        /// Items for [`split_items`], each with a length prefix: an encoded transaction or [`Notice`](super::Notice), a pack of them, a compact item, or a fragment.
         #[serde(serialize_with = "serialize_bytes")]
         items: &'a [u8],
     },
@@ -40,6 +40,9 @@ pub enum Datagram<'a> {
     Heartbeats(#[serde(borrow)] HeartbeatPacket<'a>),
     /// `Data` queues on the path or in the sender's socket. It is repeated while that lasts.
     Congestion(Congestion),
+    /// Asks for the transactions of these `Data` datagrams as their owners have encoded them, since the sender could not
+    /// restore some. They follow in new datagrams, and the requested ones are repeated without items.
+    VerbatimNack(RangeSet<u64>),
     /// A variant of a later release. It is skipped.
     #[serde(other)]
     Unknown,
@@ -100,6 +103,8 @@ pub struct Hello<'a> {
     pub needs_redundancy: bool,
     /// The sender's table has no space for some live members, so it forwards none of their transactions and queries.
     pub lacks_members: bool,
+    /// The sender's table may lack rows, so compact items must omit no field.
+    pub needs_whole_rows: bool,
     /// Whether the sender keeps up with its input.
     pub load: Load,
     /// The test of the path's MTU.

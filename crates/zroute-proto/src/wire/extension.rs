@@ -7,7 +7,7 @@ use crate::encoding::decode_prefix;
 use crate::rejection::InputError;
 
 /// Flooded items whose first byte is at least this are of kinds that this release does not know.
-pub const FIRST_UNKNOWN_KIND: u8 = 6;
+pub const FIRST_UNKNOWN_KIND: u8 = 7;
 /// Every node stores this much for each member at most.
 const MAX_FIELD_BYTES: usize = 1024;
 

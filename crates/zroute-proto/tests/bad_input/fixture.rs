@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use zroute_proto::log::Replay;
 use zroute_proto::wire::{
-    Datagram, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND, Padding, Part, Payload, RecordLink, Routed,
-    split_items, unpack_items,
+    COMPACT_KIND, CompactItem, CompactTransaction, Datagram, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND,
+    Padding, Part, Payload, RecordLink, Routed, split_items, unpack_items,
 };
 use zroute_proto::{
     Change, ChangeSetBuilder, Channel, Config, ConnectionId, Event, Network, Node, NodeId, Rejection, StartError,
@@ -251,6 +251,7 @@ impl Fixture {
             needs_reply: false,
             needs_redundancy: false,
             lacks_members: false,
+            needs_whole_rows: true,
             load: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
@@ -365,8 +366,18 @@ impl Fixture {
     }
 }
 
-/// Returns the items of `item` if it is a pack, and otherwise `item` itself.
-fn expand_pack(item: Bytes) -> Vec<Bytes> {
+/// Returns the items of `item` if it is a pack or a compact item, and otherwise `item` itself.
+pub(crate) fn expand_pack(item: Bytes) -> Vec<Bytes> {
+    if item[0] == COMPACT_KIND {
+        let mut compact = CompactItem::default();
+        compact.decode(&item).unwrap();
+        let restore = |transaction: CompactTransaction<'_>| {
+            let mut encoded = Vec::new();
+            transaction.restore(&mut encoded, |_| None).unwrap();
+            Bytes::from(encoded)
+        };
+        return compact.iter().map(restore).collect();
+    }
     if item[0] != PACK_KIND {
         return vec![item];
     }

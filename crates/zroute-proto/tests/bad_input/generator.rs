@@ -17,7 +17,7 @@ use zroute_proto::{
 use crate::fixture::{NAMES, get_address, get_region};
 use crate::inputs::{FIRST_VERSION, WRITER, create_snapshot, create_upsert, encode_changes, replace_seen_dots};
 
-pub(crate) const DATAGRAM_KINDS: u8 = 7;
+pub(crate) const DATAGRAM_KINDS: u8 = 8;
 pub(crate) const NOTICE_KINDS: u8 = 3;
 pub(crate) const MESSAGE_KINDS: u8 = 16;
 pub(crate) const PAYLOAD_KINDS: u8 = 16;
@@ -276,6 +276,7 @@ impl<'a> Generator<'a> {
                 needs_reply: self.draw(),
                 needs_redundancy: self.draw(),
                 lacks_members: self.draw(),
+                needs_whole_rows: self.draw(),
                 load: [Load::Normal, Load::Overloaded, Load::Starved][usize::from(self.draw_below(3))],
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
@@ -293,10 +294,11 @@ impl<'a> Generator<'a> {
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
             5 => Datagram::Heartbeats(self.draw_heartbeats(items)),
-            _ => Datagram::Congestion(Congestion {
+            6 => Datagram::Congestion(Congestion {
                 bytes_per_second: self.draw_number() as u32,
                 is_severe: self.draw_number().is_multiple_of(2),
             }),
+            _ => Datagram::VerbatimNack(self.draw_ranges()),
         }
     }
 

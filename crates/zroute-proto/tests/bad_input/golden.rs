@@ -8,10 +8,12 @@ use std::{env, fs};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_proto::log::{Damage, FORMAT_VERSION, replay};
-use zroute_proto::wire::{Datagram, FetchReply, Message, Notice, Part, Payload, pack_items, unpack_items};
+use zroute_proto::wire::{
+    CompactWriter, Datagram, FetchReply, Message, Notice, Part, Payload, pack_items, unpack_items,
+};
 use zroute_proto::{Change, Channel, PROTOCOL_VERSION, SealedTransaction};
 
-use crate::fixture::{FAULTY, Fixture, NODE, create_transaction, get_id};
+use crate::fixture::{FAULTY, Fixture, NODE, create_transaction, expand_pack, get_id};
 use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS, NOTICE_KINDS, PAYLOAD_KINDS, REPLY_KINDS};
 use crate::inputs::{create_ids, create_upserts};
 use crate::log::{WrittenLog, restore_log};
@@ -42,6 +44,12 @@ fn describe_record(type_name: &str, bytes: &Bytes) -> String {
         "notice" => Notice::decode(bytes).map(|notice| (format!("{notice:?}"), notice.encode())),
         "part" => Part::decode(bytes).map(|part| (format!("{part:?}"), part.encode())),
         "pack" => unpack_items(bytes).map(|items| (format!("items with hash {:016x}", xxh3_64(&items)), bytes.clone())),
+        "compact" => {
+            let items = expand_pack(bytes.clone());
+            let mut writer = CompactWriter::default();
+            assert!(items.iter().all(|item| writer.push_whole_item(item)));
+            Ok((format!("items with hash {:016x}", xxh3_64(&items.concat())), writer.get_item().to_vec().into()))
+        }
         "message" => Message::decode(bytes, Channel::Sync).map(|message| {
             if let Message::FetchReplies(replies) = &message
                 && let (_, FetchReply::Snapshot(snapshot)) = &replies[0]
@@ -100,10 +108,14 @@ fn wire_format_is_unchanged() {
         let items = (0..30).map(|offset| create_transaction(FAULTY, 2 * offset, &create_upserts(&create_ids("i", 2))));
         let items = items.chain([part.clone()]).flat_map(|item| postcard::to_stdvec(&item).unwrap());
         let pack = pack_items(&Vec::from_iter(items));
+        let items = [0, 2, 9].map(|offset| create_transaction(FAULTY, offset, &create_upserts(&create_ids("a", 2))));
+        let mut compact = CompactWriter::default();
+        assert!(items.iter().all(|item| compact.push_whole_item(item)));
         datagrams
             .chain(notices)
             .chain(messages)
             .chain([("transaction", transaction), ("compressed", compressed), ("part", part), ("pack", pack)])
+            .chain([("compact", compact.get_item().to_vec().into())])
             .collect()
     });
 }
