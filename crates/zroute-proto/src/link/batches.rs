@@ -5,16 +5,12 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::connection::Direction;
-use super::payload::{CompactPayloads, MIN_PACKED_BYTES, PayloadBuilder, Payloads};
+use super::payload::{MIN_PACKED_BYTES, PayloadBuilder, Payloads};
 use crate::data::compact::Omissions;
-use crate::data::transaction::decode_owner;
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::network::ConnectionId;
-use crate::state::Priority;
 use crate::timers::{Time, millis};
 use crate::wire::split_items;
 
@@ -89,23 +85,15 @@ impl OpenBatch {
 
     fn seal(mut self) -> SealedBatch {
         self.targets.retain(|target| Some(*target) != self.sole_source);
-        SealedBatch {
-            targets: self.targets,
-            items: [self.stops.items.as_slice(), &self.ordinary.items].concat().into(),
-            stop_bytes: self.stops.items.len(),
-            omissions: [self.stops.omissions, self.ordinary.omissions].concat(),
-            payloads: Default::default(),
-        }
+        SealedBatch { targets: self.targets, stops: self.stops, ordinary: self.ordinary, payloads: Default::default() }
     }
 }
 
 #[derive(Debug)]
 pub(super) struct SealedBatch {
     targets: Vec<ConnectionId>,
-    /// Transactions with length prefixes, starting with `stop_bytes` of stops.
-    items: Bytes,
-    stop_bytes: usize,
-    omissions: Vec<Omissions>,
+    stops: Transactions,
+    ordinary: Transactions,
     /// With the omissions, and with whole rows.
     payloads: [OnceCell<Payloads>; 2],
 }
@@ -116,37 +104,27 @@ impl SealedBatch {
     }
 
     pub(super) fn has_ordinary_transaction(&self) -> bool {
-        self.stop_bytes < self.items.len()
+        !self.ordinary.items.is_empty()
     }
 
     /// Returns the datagrams' contents. The first call encodes them.
     pub(super) fn get_payloads(&self, has_whole_rows: bool) -> &Payloads {
         self.payloads[usize::from(has_whole_rows)].get_or_init(|| {
-            let (mut compact, mut large) = (CompactPayloads::new(&self.items, self.stop_bytes), PayloadBuilder::new(0));
-            for (item, &omissions) in split_items(&self.items).flatten().zip(&self.omissions) {
-                let is_stop = compact.is_at_stop();
-                if !compact.push_next_item(item, if has_whole_rows { Omissions::default() } else { omissions }) {
-                    large.push_item(item, is_stop);
-                }
+            let mut builder = PayloadBuilder::new(self.stops.items.len() + self.ordinary.items.len());
+            for BatchedTransaction { item, is_stop, omissions } in self.iter_transactions() {
+                builder.push_item(item, is_stop, Some(if has_whole_rows { Omissions::default() } else { omissions }));
             }
-            let mut payloads = compact.finish();
-            payloads.append(&mut large.finish());
-            payloads
+            builder.finish()
         })
     }
 
-    /// Yields the transactions, for a link that must queue them.
-    pub(super) fn iter_items(&self) -> impl Iterator<Item = (Bytes, Priority)> {
-        let (stops, ordinary) = self.items.split_at(self.stop_bytes);
-        iter_queue_entries(stops, true).chain(iter_queue_entries(ordinary, false))
+    /// Yields the stops, and then the other transactions.
+    pub(super) fn iter_transactions(&self) -> impl Iterator<Item = BatchedTransaction<'_>> {
+        [(&self.stops, true), (&self.ordinary, false)].into_iter().flat_map(|(transactions, is_stop)| {
+            let items = split_items(&transactions.items).flatten().zip(&transactions.omissions);
+            items.map(move |(item, &omissions)| BatchedTransaction { item, is_stop, omissions })
+        })
     }
-}
-
-/// Yields copies of the transactions in `items`, since a queue counts only its own items' bytes, and sheds the others.
-pub(super) fn iter_queue_entries(items: &[u8], is_stop: bool) -> impl Iterator<Item = (Bytes, Priority)> {
-    let get_priority = if is_stop { Priority::Stop } else { Priority::Ordinary };
-    let items = split_items(items).flatten();
-    items.filter_map(move |item| Some((Bytes::copy_from_slice(item), get_priority(decode_owner(item)?))))
 }
 
 #[derive(Debug, Default)]

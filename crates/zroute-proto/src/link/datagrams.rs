@@ -171,11 +171,10 @@ impl LinkSet {
         connection: ConnectionId,
         sequences: &RangeSet<u64>,
     ) {
-        if let Some(link) = self.links.get_mut(&connection)
-            && let Some(direction) = link.get_direction()
-        {
-            link.sender.queue_verbatim_transactions(sequences);
-            env.timers.schedule(get_flush_timer(direction), env.now);
+        let direction = self.links.get(&connection).and_then(Link::get_direction);
+        if let Some(stream) = self.get_stream(connection) {
+            stream.sender.queue_verbatim_transactions(sequences);
+            env.timers.schedule(direction.map_or(stream.timer, get_flush_timer), env.now);
         }
         self.handle_nack(env, connection, sequences);
     }

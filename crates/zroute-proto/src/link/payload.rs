@@ -1,13 +1,12 @@
 //! The division of live items into compact items, packs, fragments and the payloads of `Data` datagrams.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::fragments::split_item;
 use crate::data::compact::{CompactWriter, MAX_RESTORED_BYTES, Omissions};
-use crate::encoding::{count_encoded_bytes, encode_into, to_bytes};
+use crate::data::transaction::TRANSACTION_KIND;
+use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
 use crate::wire::{LENGTH_PREFIX_BYTES, fits_pack, pack_items};
 
@@ -43,6 +42,9 @@ impl ItemBuffer {
 pub(super) struct PayloadBuilder {
     /// About the bytes of all items.
     expected_bytes: usize,
+    compact: CompactWriter,
+    /// The transactions of `compact`.
+    verbatim: ItemBuffer,
     pack: ItemBuffer,
     datagram: ItemBuffer,
     payloads: Payloads,
@@ -50,11 +52,49 @@ pub(super) struct PayloadBuilder {
 
 impl PayloadBuilder {
     pub(super) fn new(expected_bytes: usize) -> Self {
-        Self { expected_bytes, pack: ItemBuffer::default(), datagram: ItemBuffer::default(), payloads: Payloads::new() }
+        let (compact, verbatim, pack, datagram, payloads) = Default::default();
+        Self { expected_bytes, compact, verbatim, pack, datagram, payloads }
     }
 
-    /// Adds an item. Returns the bytes that the compression of earlier ones has saved.
-    pub(super) fn push_item(&mut self, item: &[u8], is_urgent: bool) -> usize {
+    /// Adds an item, in compact form if it has `omissions` and that form. Returns the bytes that this call has saved.
+    pub(super) fn push_item(&mut self, item: &[u8], is_urgent: bool, omissions: Option<Omissions>) -> usize {
+        let omissions = omissions.filter(|_| item.first() == Some(&TRANSACTION_KIND));
+        match omissions.and_then(|omissions| self.push_compact_transaction(item, is_urgent, omissions)) {
+            Some(byte_count) => item.len().saturating_sub(byte_count),
+            None => self.push_verbatim_item(item, is_urgent),
+        }
+    }
+
+    /// Returns the size of the compact form, or `None` if a datagram cannot hold that.
+    fn push_compact_transaction(&mut self, item: &[u8], is_urgent: bool, omissions: Omissions) -> Option<usize> {
+        if self.verbatim.items.len() + item.len() > MAX_RESTORED_BYTES {
+            self.finish_compact_item();
+        }
+        let (previous_length, was_empty) = (self.compact.get_item().len(), self.verbatim.items.is_empty());
+        if !self.compact.push_item(item, omissions) {
+            self.finish_compact_item();
+            return (!was_empty).then(|| self.push_compact_transaction(item, is_urgent, omissions))?;
+        }
+        if was_empty {
+            self.verbatim.items.reserve(self.expected_bytes.min(MIN_PACKED_BYTES));
+        }
+        self.verbatim.push(item, is_urgent);
+        Some(self.compact.get_item().len() - previous_length)
+    }
+
+    fn finish_compact_item(&mut self) {
+        let ItemBuffer { items: verbatim_items, is_urgent } = std::mem::take(&mut self.verbatim);
+        if !verbatim_items.is_empty() {
+            // The record of a writer must precede its transactions.
+            self.finish_datagram();
+            let item = self.compact.get_item();
+            let items = encode_into(Vec::with_capacity(item.len() + LENGTH_PREFIX_BYTES), &to_bytes(item)).into();
+            self.payloads.push(Payload { items, is_urgent, verbatim_items: verbatim_items.into() });
+        }
+        self.compact.clear();
+    }
+
+    fn push_verbatim_item(&mut self, item: &[u8], is_urgent: bool) -> usize {
         if (self.expected_bytes < MIN_PACKED_BYTES && item.len() <= MAX_WHOLE_ITEM_BYTES) || !fits_pack(item, 0) {
             self.append_item(item, is_urgent);
             return 0;
@@ -102,64 +142,7 @@ impl PayloadBuilder {
     pub(super) fn finish(mut self) -> Payloads {
         self.finish_pack();
         self.finish_datagram();
-        self.payloads
-    }
-}
-
-/// Divides the transactions of a batch into compact items.
-pub(super) struct CompactPayloads<'a> {
-    /// Transactions with length prefixes, starting with `stop_bytes` of stops.
-    items: &'a Bytes,
-    stop_bytes: usize,
-    writer: CompactWriter<'a>,
-    /// The part of `items` that `writer` has.
-    written: Range<usize>,
-    payloads: Payloads,
-}
-
-impl<'a> CompactPayloads<'a> {
-    pub(super) fn new(items: &'a Bytes, stop_bytes: usize) -> Self {
-        Self { items, stop_bytes, writer: CompactWriter::default(), written: 0..0, payloads: Payloads::new() }
-    }
-
-    /// Returns whether the next transaction is a stop.
-    pub(super) fn is_at_stop(&self) -> bool {
-        self.written.end < self.stop_bytes
-    }
-
-    /// Adds the next of the transactions. Returns false, and skips it, if it is too large for a compact item.
-    pub(super) fn push_next_item(&mut self, item: &'a [u8], omissions: Omissions) -> bool {
-        let end = self.written.end + count_encoded_bytes(&item.len()) + item.len();
-        // A pack compresses the similar rows of a large transaction better.
-        let is_eligible = item.len() <= MAX_WHOLE_ITEM_BYTES || omissions != Omissions::default();
-        let is_written = is_eligible
-            && ((end - self.written.start <= MAX_RESTORED_BYTES && self.writer.push_item(item, omissions)) || {
-                self.finish_item();
-                self.writer = CompactWriter::default();
-                self.writer.push_item(item, omissions)
-            });
-        if !is_written {
-            self.finish_item();
-            (self.writer, self.written.start) = (CompactWriter::default(), end);
-        }
-        self.written.end = end;
-        is_written
-    }
-
-    fn finish_item(&mut self) {
-        if !self.written.is_empty() {
-            let item = self.writer.get_item();
-            self.payloads.push(Payload {
-                items: encode_into(Vec::with_capacity(item.len() + LENGTH_PREFIX_BYTES), &to_bytes(item)).into(),
-                is_urgent: self.written.start < self.stop_bytes,
-                verbatim_items: self.items.slice(self.written.clone()),
-            });
-            self.written.start = self.written.end;
-        }
-    }
-
-    pub(super) fn finish(mut self) -> Payloads {
-        self.finish_item();
+        self.finish_compact_item();
         self.payloads
     }
 }

@@ -5,26 +5,35 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::data::compact::Omissions;
 use crate::data::label::NodeId;
+use crate::data::transaction::decode_owner;
 use crate::encoding::HashMap;
 use crate::state::Priority;
 
+#[derive(Debug)]
+pub(super) struct QueuedItem {
+    pub item: Bytes,
+    /// `None` if the item must be sent as it is.
+    pub omissions: Option<Omissions>,
+}
+
 #[derive(Debug, Default)]
 struct TransactionQueue {
-    items: VecDeque<(NodeId, Bytes)>,
+    items: VecDeque<(NodeId, QueuedItem)>,
     byte_count: usize,
 }
 
 impl TransactionQueue {
-    fn push(&mut self, owner: NodeId, item: Bytes) {
-        self.byte_count += item.len();
-        self.items.push_back((owner, item));
+    fn push(&mut self, owner: NodeId, queued: QueuedItem) {
+        self.byte_count += queued.item.len();
+        self.items.push_back((owner, queued));
     }
 
-    fn pop(&mut self) -> Option<Bytes> {
-        let (_, item) = self.items.pop_front()?;
-        self.byte_count -= item.len();
-        Some(item)
+    fn pop(&mut self) -> Option<QueuedItem> {
+        let (_, queued) = self.items.pop_front()?;
+        self.byte_count -= queued.item.len();
+        Some(queued)
     }
 
     /// Drops all items of the owners with the most bytes until `max_bytes` remain, and returns those owners.
@@ -35,7 +44,7 @@ impl TransactionQueue {
             return Vec::new();
         }
         let mut sizes = HashMap::<NodeId, usize>::default();
-        self.items.iter().for_each(|(owner, item)| *sizes.entry(*owner).or_default() += item.len());
+        self.items.iter().for_each(|(owner, queued)| *sizes.entry(*owner).or_default() += queued.item.len());
         let mut owners: Vec<_> = sizes.keys().copied().collect();
         owners.sort_unstable_by_key(|owner| (Reverse(sizes[owner]), *owner));
         owners.retain(|owner| {
@@ -61,23 +70,37 @@ impl SendQueue {
     const IDLE_CAPACITY: usize = 512;
 
     pub(super) fn push(&mut self, item: Bytes, priority: Priority) {
+        self.push_item(item, priority, Some(Omissions::default()));
+    }
+
+    /// Adds a copy of a transaction, since a slice would keep the bytes of those that are shed.
+    pub(super) fn push_copy(&mut self, item: &[u8], is_stop: bool, omissions: Option<Omissions>) {
+        if let Some(owner) = decode_owner(item) {
+            let priority = if is_stop { Priority::Stop(owner) } else { Priority::Ordinary(owner) };
+            self.push_item(Bytes::copy_from_slice(item), priority, omissions);
+        }
+    }
+
+    fn push_item(&mut self, item: Bytes, priority: Priority, omissions: Option<Omissions>) {
         match priority {
             Priority::Notice => {
                 self.notice_bytes += item.len();
                 self.notices.push_back(item);
             }
-            Priority::Stop(owner) => self.stops.push(owner, item),
-            Priority::Ordinary(owner) => self.ordinary.push(owner, item),
+            Priority::Stop(owner) => self.stops.push(owner, QueuedItem { item, omissions }),
+            Priority::Ordinary(owner) => self.ordinary.push(owner, QueuedItem { item, omissions }),
         }
     }
 
     /// Takes the first notice, or else the first stop if `allows_stop`.
-    pub(super) fn pop_urgent(&mut self, allows_stop: bool) -> Option<Bytes> {
+    pub(super) fn pop_urgent(&mut self, allows_stop: bool) -> Option<QueuedItem> {
         let notice = self.notices.pop_front().inspect(|item| self.notice_bytes -= item.len());
-        notice.or_else(|| allows_stop.then(|| self.stops.pop()).flatten())
+        notice
+            .map(|item| QueuedItem { item, omissions: None })
+            .or_else(|| allows_stop.then(|| self.stops.pop()).flatten())
     }
 
-    pub(super) fn pop_ordinary(&mut self) -> Option<Bytes> {
+    pub(super) fn pop_ordinary(&mut self) -> Option<QueuedItem> {
         self.ordinary.pop()
     }
 
@@ -113,6 +136,7 @@ mod tests {
         std::iter::from_fn(|| {
             queue.pop_urgent(has_credit).or_else(|| has_credit.then(|| queue.pop_ordinary()).flatten())
         })
+        .map(|queued| queued.item)
         .collect()
     }
 

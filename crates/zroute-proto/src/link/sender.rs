@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::batches::{MAX_BATCH_BYTES, SealedBatch, iter_queue_entries};
+use super::batches::{BatchedTransaction, MAX_BATCH_BYTES, SealedBatch};
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, RECOVERY_TIME, get_timestamp};
 use super::payload::{Payload, PayloadBuilder, Payloads};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
-use super::send_queue::SendQueue;
+use super::send_queue::{QueuedItem, SendQueue};
+use crate::data::compact::Omissions;
 use crate::data::label::NodeId;
 use crate::durations::FLOOD_GRACE;
 use crate::range_set::RangeSet;
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
-use crate::wire::{Congestion, Datagram};
+use crate::wire::{Congestion, Datagram, split_items};
 
 /// Delay of a redundant copy, so that one burst of loss is less likely to take both.
 const REDUNDANCY_DELAY: Duration = millis(6);
@@ -137,8 +138,9 @@ impl LiveSender {
                 let (_, payload) = &mut self.retained[index];
                 if !payload.verbatim_items.is_empty() {
                     payload.items.clear();
-                    iter_queue_entries(&std::mem::take(&mut payload.verbatim_items), payload.is_urgent)
-                        .for_each(|(item, priority)| self.queue.push(item, priority));
+                    for item in split_items(&std::mem::take(&mut payload.verbatim_items)).flatten() {
+                        self.queue.push_copy(item, payload.is_urgent, None);
+                    }
                 }
             }
         }
@@ -154,7 +156,9 @@ impl LiveSender {
         let needs_whole_rows = self.needs_whole_rows;
         let count_bytes = || batch.get_payloads(needs_whole_rows).iter().map(|payload| payload.items.len()).sum();
         if is_queue_ahead || !pacer.has_credit_for(count_bytes()) || !self.pacers.stops.has_credit() {
-            return batch.iter_items().for_each(|(item, priority)| self.queue.push(item, priority));
+            return batch.iter_transactions().for_each(|BatchedTransaction { item, is_stop, omissions }| {
+                self.queue.push_copy(item, is_stop, Some(omissions))
+            });
         }
         self.pacers.charge(count_bytes());
         self.admitted.extend(batch.get_payloads(needs_whole_rows).iter().cloned());
@@ -173,7 +177,7 @@ impl LiveSender {
             self.send_copies(now, &mut send);
         }
         let start = self.next_sequence;
-        let mut payloads = self.drain_queue();
+        let mut payloads = if self.queue.count_bytes() == 0 { Payloads::new() } else { self.drain_queue() };
         payloads.append(&mut self.admitted);
         payloads.sort_by_key(|payload| !payload.is_urgent);
         for payload in payloads {
@@ -191,9 +195,11 @@ impl LiveSender {
     fn drain_queue(&mut self) -> Payloads {
         let mut builder = PayloadBuilder::new(self.queue.count_bytes());
         loop {
-            while let Some((item, is_urgent)) = self.pop_item() {
+            while let Some((QueuedItem { item, omissions }, is_urgent)) = self.pop_item() {
+                let omissions =
+                    if self.needs_whole_rows { omissions.and(Some(Omissions::default())) } else { omissions };
                 self.pacers.charge(item.len());
-                self.pacers.refund(builder.push_item(&item, is_urgent));
+                self.pacers.refund(builder.push_item(&item, is_urgent, omissions));
             }
             // Compression returns credit, which may admit further items.
             match builder.finish_pack() {
@@ -204,7 +210,7 @@ impl LiveSender {
     }
 
     /// Takes the next item for which there is credit, and returns whether it is urgent.
-    fn pop_item(&mut self) -> Option<(Bytes, bool)> {
+    fn pop_item(&mut self) -> Option<(QueuedItem, bool)> {
         match self.queue.pop_urgent(self.pacers.stops.has_credit()) {
             Some(item) => Some((item, true)),
             None if self.pacers.ordinary.has_credit() => Some((self.queue.pop_ordinary()?, false)),

@@ -68,6 +68,19 @@ enum TextKind {
 
 const TEXT_KIND_BITS: u32 = 2;
 
+/// The offset and the length of a text among all of an item's.
+#[derive(Clone, Copy, Debug, Default)]
+struct Span(u16, u16);
+
+const _: () = assert!(MAX_RESTORED_BYTES <= u16::MAX as usize);
+
+impl Span {
+    #[inline]
+    fn get_text(self, texts: &[u8]) -> &[u8] {
+        &texts[self.0.into()..][..self.1.into()]
+    }
+}
+
 /// The fields that the compact form of one change leaves to the receiver's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Omission {

@@ -10,7 +10,7 @@ use zroute_sys::decode_utf8;
 use super::{
     ACTOR_FLAG, COMPACT_KIND, CompactChange, CompactRow, HEALTH_FLAG, IPV4_FLAG, IPV6_FLAG, MAX_ORIGIN_INDEX,
     MAX_RESTORED_BYTES, METADATA_FLAG, METADATA_REST_FLAG, NEW_ACTOR_FLAG, Omission, Omissions, RARE_FIELDS_FLAG,
-    RARE_FLAG_BITS, REPLACES_ROUTE_FLAG, STATE_MASK, TEXT_KIND_BITS, TextKind, VERSION_BYTES, VERSION_FLAG,
+    RARE_FLAG_BITS, REPLACES_ROUTE_FLAG, STATE_MASK, Span, TEXT_KIND_BITS, TextKind, VERSION_BYTES, VERSION_FLAG,
     WRITER_BYTES,
 };
 use crate::data::actor::Actor;
@@ -22,12 +22,6 @@ use crate::data::transaction::TransactionHeader;
 use crate::identity::dots::WriterId;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
 use crate::rejection::{InputError, RejectionReason};
-
-/// The offset and the length of a text in [`CompactItem::texts`].
-#[derive(Clone, Copy, Debug, Default)]
-struct Span(u16, u16);
-
-const _: () = assert!(MAX_RESTORED_BYTES <= u16::MAX as usize);
 
 /// A decoded item. Its buffers serve the next one.
 #[derive(Debug, Default)]
@@ -89,7 +83,7 @@ impl<'a> CompactTransaction<'a> {
     #[inline]
     pub fn iter_changes(&self) -> impl Iterator<Item = CompactChange<&'a [u8]>> + use<'a> {
         let texts = self.texts;
-        let get_text = move |Span(offset, length)| &texts[offset.into()..][..length.into()];
+        let get_text = move |span: Span| span.get_text(texts);
         self.changes.iter().map(move |CompactChange { id, row }| CompactChange {
             id: get_text(*id),
             row: row.map(|CompactRow { state, weight, route, metadata, health }| CompactRow {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{
     ACTOR_FLAG, COMPACT_KIND, CompactChange, CompactRow, HEALTH_FLAG, IPV4_FLAG, IPV6_FLAG, MAX_ORIGIN_INDEX,
     METADATA_FLAG, METADATA_REST_FLAG, NEW_ACTOR_FLAG, Omissions, RARE_FIELDS_FLAG, RARE_FLAG_BITS,
-    REPLACES_ROUTE_FLAG, STATE_MASK, TEXT_KIND_BITS, TextKind, VERSION_BYTES, VERSION_FLAG, WRITER_BYTES,
+    REPLACES_ROUTE_FLAG, STATE_MASK, Span, TEXT_KIND_BITS, TextKind, VERSION_BYTES, VERSION_FLAG, WRITER_BYTES,
 };
 use crate::data::actor::Actor;
 use crate::data::change::ChangeIter;
@@ -21,6 +21,8 @@ use crate::encoding::get_checksum;
 use crate::identity::dots::WriterId;
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
 
+/// The allocator serves this size from its thread cache.
+const INITIAL_CAPACITY: usize = 1024;
 const TEXT_SLOT_COUNT: usize = 128;
 /// The value of each lower-case hexadecimal digit, and a higher one for any other byte.
 static DIGIT_VALUES: [u8; 256] = {
@@ -33,26 +35,28 @@ static DIGIT_VALUES: [u8; 256] = {
 };
 
 /// Encodes transactions as one item that fits a datagram.
-pub struct CompactWriter<'a> {
+pub struct CompactWriter {
     output: Vec<u8>,
     /// The owner, the writer and the next version of each origin.
     origins: SmallVec<[(NodeId, WriterId, u64); MAX_ORIGIN_INDEX as usize + 1]>,
     /// By hash, the last text and its index.
-    texts: [(&'a [u8], usize); TEXT_SLOT_COUNT],
-    text_count: usize,
+    slots: [Option<(Span, u16)>; TEXT_SLOT_COUNT],
+    texts: Vec<u8>,
+    text_count: u16,
     previous_time_ms: u64,
     previous_actor: Option<Actor>,
     previous_ipv6: [u8; 16],
 }
 
-impl Default for CompactWriter<'_> {
+impl Default for CompactWriter {
     fn default() -> Self {
-        let mut output = Vec::with_capacity(2 * MAX_WHOLE_ITEM_BYTES);
+        let mut output = Vec::with_capacity(INITIAL_CAPACITY);
         output.push(COMPACT_KIND);
         Self {
             output,
             origins: SmallVec::new(),
-            texts: [(&[], usize::MAX); TEXT_SLOT_COUNT],
+            slots: [None; TEXT_SLOT_COUNT],
+            texts: Vec::with_capacity(INITIAL_CAPACITY),
             text_count: 0,
             previous_time_ms: 0,
             previous_actor: None,
@@ -61,19 +65,28 @@ impl Default for CompactWriter<'_> {
     }
 }
 
-impl<'a> CompactWriter<'a> {
+impl CompactWriter {
     /// Returns the item.
     pub fn get_item(&self) -> &[u8] {
         &self.output
     }
 
+    /// Starts another item.
+    pub(crate) fn clear(&mut self) {
+        self.output.truncate(size_of_val(&COMPACT_KIND));
+        self.origins.clear();
+        self.texts.clear();
+        (self.slots, self.text_count) = ([None; TEXT_SLOT_COUNT], 0);
+        (self.previous_time_ms, self.previous_actor, self.previous_ipv6) = Default::default();
+    }
+
     /// Like [`Self::push_transaction`] for the owner's encoding of a transaction.
-    pub fn push_whole_item(&mut self, item: &'a [u8]) -> bool {
+    pub fn push_whole_item(&mut self, item: &[u8]) -> bool {
         self.push_item(item, Omissions::default())
     }
 
     /// Like [`Self::push_whole_item`], without the fields of `omissions`.
-    pub(crate) fn push_item(&mut self, item: &'a [u8], omissions: Omissions) -> bool {
+    pub(crate) fn push_item(&mut self, item: &[u8], omissions: Omissions) -> bool {
         split_uncompressed(item).is_some_and(|(header, changes)| {
             let changes = ChangeIter(changes).enumerate();
             let changes = changes.map(|(index, change)| CompactChange::new(change, omissions.get(index)));
@@ -82,7 +95,7 @@ impl<'a> CompactWriter<'a> {
     }
 
     /// Appends a transaction. If it does not fit, this returns false, and the item is unchanged and takes no other.
-    pub fn push_transaction(
+    pub fn push_transaction<'a>(
         &mut self,
         header: &TransactionHeader,
         checksum: u32,
@@ -149,7 +162,7 @@ impl<'a> CompactWriter<'a> {
     }
 
     #[inline]
-    fn write_change(&mut self, CompactChange { id, row }: &CompactChange<&'a [u8]>) {
+    fn write_change(&mut self, CompactChange { id, row }: &CompactChange<&[u8]>) {
         let flag_offset = self.output.len();
         self.output.push(STATE_MASK);
         self.write_literal(id);
@@ -193,7 +206,7 @@ impl<'a> CompactWriter<'a> {
     }
 
     /// Returns the change's flags for the metadata.
-    fn write_metadata(&mut self, metadata: &'a [u8]) -> u8 {
+    fn write_metadata(&mut self, metadata: &[u8]) -> u8 {
         let (entry_count, mut entries, rest) = split_entries(metadata).unwrap_or((0, Decoder(&[]), metadata));
         append_varint(&mut self.output, entry_count);
         while let Some(text) = entries.take_bytes() {
@@ -207,12 +220,16 @@ impl<'a> CompactWriter<'a> {
     }
 
     #[inline]
-    fn write_text(&mut self, text: &'a [u8]) {
-        let slot = &mut self.texts[FixedState::default().hash_one(text) as usize % TEXT_SLOT_COUNT];
-        if slot.1 != usize::MAX && slot.0 == text {
-            return append_varint(&mut self.output, slot.1 << TEXT_KIND_BITS | TextKind::Reference as usize);
+    fn write_text(&mut self, text: &[u8]) {
+        let slot = &mut self.slots[FixedState::default().hash_one(text) as usize % TEXT_SLOT_COUNT];
+        if let Some((_, index)) = slot.filter(|(span, _)| span.get_text(&self.texts) == text) {
+            return append_varint(
+                &mut self.output,
+                usize::from(index) << TEXT_KIND_BITS | TextKind::Reference as usize,
+            );
         }
-        *slot = (text, self.text_count);
+        *slot = Some((Span(self.texts.len() as u16, text.len() as u16), self.text_count));
+        self.texts.extend_from_slice(text);
         self.text_count += 1;
         self.write_literal(text);
     }
