@@ -1,6 +1,7 @@
 //! Tests of the batches that links share.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::fragments::Reassembly;
 use super::sender_tests::decode_items;
@@ -8,11 +9,11 @@ use super::{BatchedTransaction, Direction, get_flush_timer};
 use crate::data::compact::tests::create_omissions;
 use crate::data::compact::{Omission, Omissions};
 use crate::data::transaction::{Transaction, TransactionHeader};
-use crate::fixture::{Fixture, RecordingNetwork, create_transaction};
+use crate::fixture::{Fixture, RecordingNetwork, create_changes, create_transaction};
 use crate::network::ConnectionId;
 use crate::range_set::RangeSet;
 use crate::timers::millis;
-use crate::wire::Congestion;
+use crate::wire::{COMPACT_KIND, Congestion, Datagram, split_items};
 
 const CONNECTIONS: [ConnectionId; 3] = [ConnectionId(1), ConnectionId(2), ConnectionId(3)];
 
@@ -114,4 +115,26 @@ fn large_transactions_between_compact_ones_are_all_sent() {
     sent.sort();
     items.sort();
     assert_eq!(sent, items);
+}
+
+#[test]
+fn large_batch_is_packed_only_if_that_is_much_smaller() {
+    for (prefix_length, expects_pack) in [(0, false), (30, true)] {
+        let (mut fixture, mut network) = (create_fixture(), RecordingNetwork::default());
+        for offset in 0..300 {
+            let id = format!("{}{:032x}", "x".repeat(prefix_length), xxh3_128(&u64::to_le_bytes(offset)));
+            batch_item(
+                &mut fixture,
+                &create_transaction(offset).header.encode(&create_changes(&id).encoded),
+                false,
+                None,
+            );
+        }
+        fixture.env.timers.schedule(get_flush_timer(Direction::Across), fixture.env.now);
+        fixture.links.flush_live_items(&mut fixture.env, &mut network);
+        let Ok(Datagram::Data { items, .. }) = Datagram::decode(&network.datagrams[0].1) else {
+            panic!("expected data")
+        };
+        assert_eq!(split_items(items).next().unwrap().unwrap()[0] != COMPACT_KIND, expects_pack);
+    }
 }

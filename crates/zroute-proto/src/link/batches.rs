@@ -6,7 +6,7 @@ use std::cell::OnceCell;
 use std::time::Duration;
 
 use super::connection::Direction;
-use super::payload::{MIN_PACKED_BYTES, PayloadBuilder, Payloads};
+use super::payload::{Encoding, MIN_PACKED_BYTES, PayloadBuilder, Payloads, count_payload_bytes};
 use crate::data::compact::Omissions;
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MAX_WHOLE_ITEM_BYTES;
@@ -18,6 +18,10 @@ use crate::wire::split_items;
 pub(super) const MAX_BATCH_BYTES: usize = 24 * MAX_WHOLE_ITEM_BYTES;
 /// Links to other regions share their batches if their delays round up to the same multiple of this.
 const DELAY_STEP: Duration = millis(5);
+/// Interval at which a large batch is encoded in both forms, to choose that of the next ones.
+const TRIAL_INTERVAL: Duration = millis(500);
+/// Packs are chosen if they are smaller than the compact form by this share of their input, on which their CPU time depends.
+const MIN_SAVED_PERCENT: usize = 20;
 const MAX_DELAY_STEPS: usize = 5;
 /// One for each direction within the region, and one for each delay across.
 const GROUP_COUNT: usize = 2 + MAX_DELAY_STEPS + 1;
@@ -83,9 +87,10 @@ impl OpenBatch {
         self.count_bytes() < MIN_PACKED_BYTES
     }
 
-    fn seal(mut self) -> SealedBatch {
+    fn seal(mut self, encoding: Encoding) -> SealedBatch {
         self.targets.retain(|target| Some(*target) != self.sole_source);
-        SealedBatch { targets: self.targets, stops: self.stops, ordinary: self.ordinary, payloads: Default::default() }
+        let Self { targets, stops, ordinary, .. } = self;
+        SealedBatch { targets, stops, ordinary, encoding, payloads: Default::default() }
     }
 }
 
@@ -94,6 +99,7 @@ pub(super) struct SealedBatch {
     targets: Vec<ConnectionId>,
     stops: Transactions,
     ordinary: Transactions,
+    encoding: Encoding,
     /// With the omissions, and with whole rows.
     payloads: [OnceCell<Payloads>; 2],
 }
@@ -107,15 +113,32 @@ impl SealedBatch {
         !self.ordinary.items.is_empty()
     }
 
+    pub(super) fn get_encoding(&self) -> Encoding {
+        self.encoding
+    }
+
     /// Returns the datagrams' contents. The first call encodes them.
     pub(super) fn get_payloads(&self, has_whole_rows: bool) -> &Payloads {
-        self.payloads[usize::from(has_whole_rows)].get_or_init(|| {
-            let mut builder = PayloadBuilder::new(self.stops.items.len() + self.ordinary.items.len());
-            for BatchedTransaction { item, is_stop, omissions } in self.iter_transactions() {
-                builder.push_item(item, is_stop, Some(if has_whole_rows { Omissions::default() } else { omissions }));
-            }
-            builder.finish()
-        })
+        self.payloads[usize::from(has_whole_rows)].get_or_init(|| self.encode(self.encoding, has_whole_rows))
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.stops.items.len() + self.ordinary.items.len()
+    }
+
+    fn select_encoding(&self) -> Encoding {
+        let [compact_bytes, packed_bytes] =
+            [Encoding::Compact, Encoding::Packed].map(|encoding| count_payload_bytes(&self.encode(encoding, false)));
+        let saved_bytes = compact_bytes.saturating_sub(packed_bytes);
+        if 100 * saved_bytes >= MIN_SAVED_PERCENT * self.count_bytes() { Encoding::Packed } else { Encoding::Compact }
+    }
+
+    fn encode(&self, encoding: Encoding, has_whole_rows: bool) -> Payloads {
+        let mut builder = PayloadBuilder::new(self.count_bytes(), encoding);
+        for BatchedTransaction { item, is_stop, omissions } in self.iter_transactions() {
+            builder.push_item(item, is_stop, Some(if has_whole_rows { Omissions::default() } else { omissions }));
+        }
+        builder.finish()
     }
 
     /// Yields the stops, and then the other transactions.
@@ -132,6 +155,8 @@ pub(super) struct Batches {
     open: Vec<OpenBatch>,
     /// By group, the targets of the next transaction.
     targets: [Vec<ConnectionId>; GROUP_COUNT],
+    encoding: Encoding,
+    next_trial_at: Time,
 }
 
 impl Batches {
@@ -177,9 +202,18 @@ impl Batches {
     /// Removes the batches in `direction` that `is_due` selects.
     pub(super) fn seal_batches(
         &mut self,
+        now: Time,
         direction: Direction,
         mut is_due: impl FnMut(&OpenBatch) -> bool,
     ) -> Vec<SealedBatch> {
-        self.open.extract_if(.., |batch| batch.direction == direction && is_due(batch)).map(OpenBatch::seal).collect()
+        let due_batches = self.open.extract_if(.., |batch| batch.direction == direction && is_due(batch));
+        Vec::from_iter(due_batches.map(|batch| {
+            let mut batch = batch.seal(self.encoding);
+            if now >= self.next_trial_at && batch.count_bytes() >= MIN_PACKED_BYTES {
+                (self.encoding, self.next_trial_at) = (batch.select_encoding(), now + TRIAL_INTERVAL);
+                batch.encoding = self.encoding;
+            }
+            batch
+        }))
     }
 }

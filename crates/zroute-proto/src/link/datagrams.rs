@@ -313,7 +313,7 @@ impl LinkSet {
     /// Removes the batches in `direction`, except the small ones that wait for their links' delay.
     fn seal_due_batches(&mut self, env: &mut Environment, direction: Direction) -> Vec<SealedBatch> {
         if direction != Direction::Across {
-            return self.batches.seal_batches(direction, |_| true);
+            return self.batches.seal_batches(env.now, direction, |_| true);
         }
         let is_across = |link: &Link| link.get_direction() == Some(Direction::Across);
         let rtts = self.links.values().filter(|link| link.is_working && is_across(link)).map(|link| link.rtt.get());
@@ -322,7 +322,7 @@ impl LinkSet {
             .values_mut()
             .filter(|link| is_across(link))
             .for_each(|link| link.update_flush_delay(tuning, max_rtt));
-        self.batches.seal_batches(direction, |batch| {
+        self.batches.seal_batches(env.now, direction, |batch| {
             let mut links = batch.get_targets().iter().map(|connection| self.links.get(connection));
             let is_due =
                 !batch.is_small() || links.any(|link| link.is_none_or(|link| link.is_flush_due(env.now, batch)));

@@ -25,6 +25,19 @@ pub(super) struct Payload {
 
 pub(super) type Payloads = SmallVec<[Payload; 2]>;
 
+pub(super) fn count_payload_bytes(payloads: &Payloads) -> usize {
+    payloads.iter().map(|payload| payload.items.len()).sum()
+}
+
+/// The form of transactions that total at least [`MIN_PACKED_BYTES`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Encoding {
+    #[default]
+    Compact,
+    /// It takes ten times the CPU time, but also compresses texts that are similar and not equal.
+    Packed,
+}
+
 /// Items with length prefixes.
 #[derive(Debug, Default)]
 struct ItemBuffer {
@@ -42,6 +55,7 @@ impl ItemBuffer {
 pub(super) struct PayloadBuilder {
     /// About the bytes of all items.
     expected_bytes: usize,
+    encoding: Encoding,
     compact: CompactWriter,
     /// The transactions of `compact`.
     verbatim: ItemBuffer,
@@ -51,14 +65,16 @@ pub(super) struct PayloadBuilder {
 }
 
 impl PayloadBuilder {
-    pub(super) fn new(expected_bytes: usize) -> Self {
+    pub(super) fn new(expected_bytes: usize, encoding: Encoding) -> Self {
+        let encoding = if expected_bytes < MIN_PACKED_BYTES { Encoding::Compact } else { encoding };
         let (compact, verbatim, pack, datagram, payloads) = Default::default();
-        Self { expected_bytes, compact, verbatim, pack, datagram, payloads }
+        Self { expected_bytes, encoding, compact, verbatim, pack, datagram, payloads }
     }
 
     /// Adds an item, in compact form if it has `omissions` and that form. Returns the bytes that this call has saved.
     pub(super) fn push_item(&mut self, item: &[u8], is_urgent: bool, omissions: Option<Omissions>) -> usize {
-        let omissions = omissions.filter(|_| item.first() == Some(&TRANSACTION_KIND));
+        let omissions =
+            omissions.filter(|_| self.encoding == Encoding::Compact && item.first() == Some(&TRANSACTION_KIND));
         match omissions.and_then(|omissions| self.push_compact_transaction(item, is_urgent, omissions)) {
             Some(byte_count) => item.len().saturating_sub(byte_count),
             None => self.push_verbatim_item(item, is_urgent),

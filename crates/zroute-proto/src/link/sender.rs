@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::batches::{BatchedTransaction, MAX_BATCH_BYTES, SealedBatch};
 use super::congestion::{MEASUREMENT_INTERVAL, Pacer, RECOVERY_TIME, get_timestamp};
-use super::payload::{Payload, PayloadBuilder, Payloads};
+use super::payload::{Encoding, Payload, PayloadBuilder, Payloads, count_payload_bytes};
 use super::repair::{MAX_NACK_ATTEMPTS, MAX_RETAINED_DATAGRAMS};
 use super::send_queue::{QueuedItem, SendQueue};
 use crate::data::compact::Omissions;
@@ -65,6 +65,8 @@ pub(crate) struct LiveSender {
     /// The payloads of shared batches that the next flush sends. The pacers are charged for them.
     admitted: Payloads,
     needs_whole_rows: bool,
+    /// That of the last batch.
+    encoding: Encoding,
     pacers: Pacers,
     /// The latest datagrams, ending just before `next_sequence`, with the times of their transmission.
     retained: VecDeque<(Time, Payload)>,
@@ -90,6 +92,7 @@ impl LiveSender {
             queue: SendQueue::default(),
             admitted: Payloads::new(),
             needs_whole_rows: true,
+            encoding: Encoding::default(),
             pacers: Pacers { stops: Pacer::new(), ordinary: Pacer::new() },
             retained: VecDeque::new(),
             next_sequence: 0,
@@ -148,13 +151,14 @@ impl LiveSender {
 
     /// Adds a batch to the next flush. If the rate does not allow all of it at once, its transactions join the queue.
     pub(super) fn push_batch(&mut self, now: Time, batch: &SealedBatch) {
+        self.encoding = batch.get_encoding();
         self.pacers.refill(now);
         let (is_queue_ahead, pacer) = match batch.has_ordinary_transaction() {
             true => (self.queue.has_transaction(), &self.pacers.ordinary),
             false => (self.queue.has_stop(), &self.pacers.stops),
         };
         let needs_whole_rows = self.needs_whole_rows;
-        let count_bytes = || batch.get_payloads(needs_whole_rows).iter().map(|payload| payload.items.len()).sum();
+        let count_bytes = || count_payload_bytes(batch.get_payloads(needs_whole_rows));
         if is_queue_ahead || !pacer.has_credit_for(count_bytes()) || !self.pacers.stops.has_credit() {
             return batch.iter_transactions().for_each(|BatchedTransaction { item, is_stop, omissions }| {
                 self.queue.push_copy(item, is_stop, Some(omissions))
@@ -193,7 +197,7 @@ impl LiveSender {
 
     /// Returns the payloads of the queued items for which there is credit.
     fn drain_queue(&mut self) -> Payloads {
-        let mut builder = PayloadBuilder::new(self.queue.count_bytes());
+        let mut builder = PayloadBuilder::new(self.queue.count_bytes(), self.encoding);
         loop {
             while let Some((QueuedItem { item, omissions }, is_urgent)) = self.pop_item() {
                 let omissions =

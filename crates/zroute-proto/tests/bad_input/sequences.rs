@@ -1,7 +1,7 @@
 //! Feeds a node arbitrary sequences of well-formed input. A fuzz target runs the same function.
 
 use zroute_proto::log::{Damage, replay};
-use zroute_proto::wire::{FetchReply, Message, Notice, Payload, pack_items};
+use zroute_proto::wire::{CompactWriter, FetchReply, Message, Notice, Payload, pack_items};
 use zroute_proto::{Channel, ConnectionId, MAX_DATAGRAM_BYTES, SealedTransaction, Write, WriteId};
 
 use crate::fixture::{Fixture, NAMES, NEIGHBORS};
@@ -10,7 +10,7 @@ use crate::generator::{DATAGRAM_KINDS, Generator, MESSAGE_KINDS};
 fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
     let peer = generator.choose(&NEIGHBORS);
     let (now, connection) = (fixture.now, ConnectionId(peer as u64));
-    match generator.draw_below(27) {
+    match generator.draw_below(30) {
         0..6 => fixture.send_item(peer, &generator.draw_item()),
         6 => fixture.send_bytes(peer, Channel::Bulk, generator.draw_item()),
         7..15 => {
@@ -30,6 +30,14 @@ fn run_step(fixture: &mut Fixture, generator: &mut Generator<'_>) {
         26 => {
             let item = postcard::to_stdvec(&generator.draw_item()).unwrap();
             fixture.send_bytes(peer, Channel::Bulk, pack_items(&item.repeat(1 + 2000 / item.len())));
+        }
+        27..30 => {
+            let (mut writer, (header, changes)) = (CompactWriter::default(), generator.draw_transaction());
+            writer.push_whole_item(&header.encode(&changes));
+            let mut item = writer.get_item().to_vec();
+            let index = usize::from(generator.draw::<u8>()) % (2 * item.len());
+            item.get_mut(index).into_iter().for_each(|byte| *byte = generator.draw());
+            fixture.send_item(peer, &item);
         }
         19 => {
             let write = Write::Mute { node: generator.choose(&NAMES).into(), is_muted: generator.draw() };
