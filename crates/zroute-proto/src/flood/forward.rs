@@ -22,7 +22,7 @@ use crate::wire::{Message, Notice};
 
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
-const REPLAY_WORK_PER_ITEM: usize = 8;
+const REPLAY_WORK_PER_ITEM: usize = 10;
 
 impl Flooder {
     /// Floods a notice that starts at this node or was learned by sync from `source`.

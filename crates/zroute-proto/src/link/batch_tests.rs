@@ -122,10 +122,16 @@ fn large_batch_is_packed_only_if_that_is_much_smaller() {
     for (prefix_length, expects_pack) in [(0, false), (30, true)] {
         let (mut fixture, mut network) = (create_fixture(), RecordingNetwork::default());
         for offset in 0..300 {
-            let id = format!("{}{:032x}", "x".repeat(prefix_length), xxh3_128(&u64::to_le_bytes(offset)));
+            let id = format!(
+                "{}{:032x}{:032x}",
+                "x".repeat(prefix_length),
+                xxh3_128(&u64::to_le_bytes(offset)),
+                xxh3_128(&u64::to_le_bytes(!offset))
+            );
+            let id = &id[..62];
             batch_item(
                 &mut fixture,
-                &create_transaction(offset).header.encode(&create_changes(&id).encoded),
+                &create_transaction(offset).header.encode(&create_changes(id).encoded),
                 false,
                 None,
             );

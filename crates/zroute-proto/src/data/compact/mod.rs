@@ -90,9 +90,9 @@ pub(crate) enum Omission {
     RouteAndMetadata,
 }
 
-/// An [`Omission`] for each of a transaction's first 32 changes. Later ones omit nothing.
+/// An [`Omission`] for each of a transaction's first 16 changes. Later ones omit nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Omissions(u64);
+pub(crate) struct Omissions(u32);
 
 impl Omissions {
     fn get(self, change_index: usize) -> Omission {
@@ -104,7 +104,7 @@ impl Omissions {
     }
 
     pub(crate) fn insert(&mut self, change_index: usize, omission: Omission) {
-        self.0 |= (omission as u64).unbounded_shl(2 * change_index as u32);
+        self.0 |= (omission as u32).unbounded_shl(2 * change_index as u32);
     }
 }
 
