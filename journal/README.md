@@ -72,6 +72,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [change-history](design/change-history.md) | The history, reverts, the removal limit and cursors |
 | [route-table](design/route-table.md) | The table in shared memory |
 | [selection](design/selection.md) | Filters, and the order by key |
+| [followers](design/followers.md) | Read-only tables without the cluster key |
 | [hosts-and-policies](design/hosts-and-policies.md) | Hosts, named ports, sleeping apps and policies |
 | [libzroute](design/libzroute.md) | The C interface and the Go package |
 | [upgrade](design/upgrade.md) | Upgrading a fleet across wire versions |

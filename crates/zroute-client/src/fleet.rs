@@ -61,6 +61,9 @@ pub struct Status {
     pub process_id: u32,
     /// Seconds since the agent started.
     pub uptime_seconds: u64,
+    /// Only on a follower: the agent that it follows, which is empty while it has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upstream: Option<String>,
 }
 
 /// Whether a chain of working links leads to a node.

@@ -8,6 +8,7 @@ pub mod cli;
 pub mod config;
 pub mod daemon;
 pub mod dev;
+mod follow;
 mod health;
 mod socket_activation;
 mod status_page;

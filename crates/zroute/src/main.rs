@@ -22,6 +22,9 @@ enum Command {
     /// Run this server's agent
     #[command(args_override_self = true)]
     Agent(Box<zroute::config::AgentArguments>),
+    /// Keep a read-only copy of an agent's table, without the cluster key
+    #[command(args_override_self = true)]
+    Follow(Box<zroute::config::FollowerArguments>),
     /// Print a new cluster key
     Keygen,
     #[command(flatten)]
@@ -31,6 +34,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Agent(arguments) => zroute::daemon::run_agent(*arguments),
+        Command::Follow(arguments) => zroute::daemon::run_follower(*arguments),
         Command::Keygen => zroute::daemon::print_new_key(),
         Command::Dev(arguments) => zroute::dev::run_dev(arguments),
         Command::Operator(command) => Ok(zroute::cli::run_command::<Arguments>(*command)),

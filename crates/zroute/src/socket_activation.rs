@@ -18,7 +18,7 @@ use listenfd::ListenFd;
 use socket2::{SockRef, Type};
 use zroute_table::STALE_TIMEOUT;
 
-use crate::config::{ApiListenAddress, Settings};
+use crate::config::{ApiListenAddress, ListenAddresses};
 
 /// Longest wait for the service manager to close the sockets of earlier settings.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,7 +65,7 @@ pub(crate) struct SocketStore {
 
 impl SocketStore {
     /// Takes the inherited sockets. Those that `settings` do not name are closed, here and in the service manager.
-    pub(crate) fn inherit_sockets(settings: &Settings) -> anyhow::Result<Self> {
+    pub(crate) fn inherit_sockets(settings: ListenAddresses<'_>) -> anyhow::Result<Self> {
         let (mut descriptors, mut sockets) = (ListenFd::from_env(), HashMap::new());
         for index in 0..descriptors.len() {
             let socket = take_socket(&mut descriptors, index)
@@ -121,7 +121,7 @@ fn take_socket(descriptors: &mut ListenFd, index: usize) -> io::Result<Option<Ow
         .or_else(|_| descriptors.take_unix_listener(index).map(|socket| socket.map(Into::into)))
 }
 
-fn list_socket_names(settings: &Settings) -> HashSet<SocketName> {
+fn list_socket_names(settings: ListenAddresses<'_>) -> HashSet<SocketName> {
     let api_names = settings.api_addr.iter().filter_map(|address| match address {
         ApiListenAddress::Tcp(address) => Some(SocketName::from_tcp(*address)),
         // No client can reach a socket whose file was removed.

@@ -3,6 +3,7 @@
 //! Unlike `zroute-lab`, it never merges two changes into one transaction, as in a fleet of thousands of owners.
 
 mod agents;
+mod followers;
 mod report;
 mod writes;
 
@@ -15,6 +16,7 @@ use clap::Parser;
 use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, TableState, Topology};
 
 use crate::agents::{format_request, read_metrics, read_thread_times, select_quantile, send_request, wait_until};
+use crate::followers::Followers;
 use crate::writes::{Owner, format_transaction, generate_writes, hash_number};
 
 #[derive(Parser)]
@@ -49,12 +51,13 @@ struct Arguments {
     #[arg(long)]
     new_ids: bool,
     /// `rate:CHANGES_PER_S:SECONDS`, `closed:CONNECTIONS:SECONDS`, `bulk:OWNER_COUNT:ROWS`, `restart:NODE`, `reboot:NODE`,
-    /// `join:NODE`, `sleep:SECONDS`, `run:COMMAND` or `spawn:COMMAND`. Commands get `PID_iad_1`, `API_iad_1` and `PIDS`.
+    /// `join:NODE`, `follow:NODE:COUNT`, `sleep:SECONDS`, `run:COMMAND` or `spawn:COMMAND`. Commands get `PID_iad_1`, `API_iad_1` and `PIDS`.
     steps: Vec<String>,
 }
 
 struct Testbed {
     arguments: Arguments,
+    followers: Option<Followers>,
     fleet: Fleet,
     owners: Vec<Owner>,
 }
@@ -156,6 +159,11 @@ impl Testbed {
                     start.elapsed()
                 );
             }
+            "follow" => {
+                let upstream = self.fleet.find_agent(rest.split_once(':').unwrap().0)?;
+                self.followers = None;
+                self.followers = Some(Followers::start(&self.arguments.agent, upstream, numbers[0] as usize)?);
+            }
             "sleep" => thread::sleep(Duration::from_secs_f64(numbers[0])),
             "run" | "spawn" => {
                 let (mut command, mut process_ids) = (Command::new("bash"), Vec::new());
@@ -206,7 +214,7 @@ fn main() -> Result<()> {
         has_new_ids: arguments.new_ids,
     };
     let owners = Vec::from_iter((0..).zip(&writers).map(create_owner));
-    let mut testbed = Testbed { arguments, fleet, owners };
+    let mut testbed = Testbed { arguments, followers: None, fleet, owners };
     for agent in testbed.fleet.get_agents() {
         agent.set_extra_arguments(["--trace-file".to_owned(), testbed.get_trace_path(agent)]);
     }

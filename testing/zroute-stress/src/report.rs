@@ -9,6 +9,7 @@ use zroute_fleet::Agent;
 
 use crate::Testbed;
 use crate::agents::{get_unix_nanos, read_digest, read_metrics, read_thread_times, select_quantile, wait_until};
+use crate::followers::{Followers, LagProbe};
 
 impl Testbed {
     pub(crate) fn get_trace_path(&self, agent: &Agent) -> String {
@@ -89,7 +90,9 @@ impl Testbed {
         };
         let (before, network, start, start_nanos) =
             (sample(self), self.fleet.get_network().get_counters(), Instant::now(), get_unix_nanos());
+        let probe = self.followers.as_ref().map(|followers| followers.start_probe(&self.fleet.get_agents()[0]));
         let change_count = load(self)?.max(1) as f64;
+        probe.into_iter().for_each(LagProbe::finish);
         let seconds = start.elapsed().as_secs_f64();
         thread::sleep(settle_time);
         let (after, network_after) = (sample(self), self.fleet.get_network().get_counters());
@@ -141,6 +144,7 @@ impl Testbed {
         });
         println!("  equal digests after a further {:.0?}", comparison_start.elapsed());
         self.report_propagation(start_nanos, (change_count as u64 / 20_000) | 1);
+        self.followers.iter().for_each(Followers::check_tables);
         Ok(())
     }
 }

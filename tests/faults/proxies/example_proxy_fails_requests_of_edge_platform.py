@@ -5,19 +5,23 @@ Trigger: two proxies in one region get requests for three apps. Meanwhile the sl
 a region loses instances and gets them back, and a canary starts in another region and is rolled back.
 Expected: every response is 200 from an instance of the host's app. A suspended instance gets no request before it is
 started, and each wake starts one. The shares of the remote region and of the canary are those of the policy.
+With --followers, each proxy reads a follower's table.
 """
 
 # case: fixed K781
+# case: fixed K781 -- --followers
 
 import http.client
 import http.server
 import itertools
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterable
 
 from connectors_support import Response, get_address, send_request, start_backend
+from followers import Follower
 from harness import BIN_DIRECTORY, Fleet, Node, make_upsert, report_result, wait_until
 
 HOSTS = {"shop": "shop.example.com", "api": "eu.api.example.org", "blog": "blog.example.net"}
@@ -33,6 +37,7 @@ states: dict[int, str] = {}
 # The index of each started instance, and the time before its row became running.
 starts: list[tuple[int, float]] = []
 problems: list[str] = []
+followers: list[Node] = []
 start_lock, is_done = threading.Lock(), threading.Event()
 
 
@@ -46,11 +51,16 @@ def write_state(index: int, state: str) -> None:
     get_owner(index).commit_changes([make_upsert(f"i{index}", app, state, address=get_address(index), **fields)])
 
 
+def is_routed(node: Node, index: int) -> bool:
+    return bool(node.get_json(f"/v1/routes/{INSTANCES[index][0]}?id=i{index}&stale=true")["routes"])
+
+
 def change_states(indexes: Iterable[int], state: str) -> float:
     """Return the time from which all proxies know the change."""
     for index in indexes:
         write_state(index, state)
         get_owner(index).run_cli("wait", "--wait-timeout", "30", check=True)
+        wait_until(lambda index=index: all(is_routed(node, index) == (state == "running") for node in followers), 30)
     return time.monotonic()
 
 
@@ -107,7 +117,9 @@ with Fleet(3, ["nrt", "nrt", "syd"]) as fleet:
     threading.Thread(target=orchestrator.serve_forever, daemon=True).start()
     change_states([0, 1, 3, 4, 5, 6], "running")
     suspensions = [change_states(range(7, 13), "suspended")]
-    for node, port in zip(fleet.nodes, PROXY_PORTS, strict=False):
+    if "--followers" in sys.argv:
+        followers += [Follower(fleet, index, [fleet.nodes[index], fleet.nodes[1 - index]]) for index in range(2)]
+    for node, port in zip(followers or fleet.nodes, PROXY_PORTS, strict=False):
         arguments = ["--table-path", node.table_path, "--listen-addr", f"127.0.0.1:{port}", "--threads", "2"]
         arguments += ["--min-routes", "2", "--split", "release:v2:5"]
         arguments += ["--start-url", f"http://127.0.0.1:{START_PORT}/{{node}}/{{id}}"]

@@ -145,7 +145,7 @@ impl<'a> Change<'a> {
 
     /// Returns the row that a validated upsert writes, or `None` for a delete.
     #[inline]
-    pub(crate) fn to_row(self, owner: NodeId, dot: Dot, standing: Standing) -> Option<Row<'a>> {
+    pub fn to_row(self, owner: NodeId, dot: Dot, standing: Standing) -> Option<Row<'a>> {
         let &Content { app, address, state, weight, metadata, health } = self.content.as_ref()?;
         let (state, checksum) = (State::ALL[usize::from(state)], self.compute_checksum(owner, dot));
         let (id, version, writer_id) = (self.id, dot.version, dot.writer.0);
@@ -165,7 +165,7 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the sum of the id, app, metadata and health lengths.
-    pub(crate) fn count_bytes(&self) -> usize {
+    pub fn count_bytes(&self) -> usize {
         self.id.len()
             + self.content.map_or(0, |content| content.app.len() + content.metadata.len() + content.health.len())
     }
@@ -195,7 +195,8 @@ impl<'a> Change<'a> {
         hash_pair(self.hash_content() ^ owner.0 ^ dot.writer.0, dot.version) as u32
     }
 
-    pub(crate) fn validate(&self, index: usize) -> Result<(), InvalidChange> {
+    /// Checks every field. The error names the change as `index`.
+    pub fn validate(&self, index: usize) -> Result<(), InvalidChange> {
         let check_label = |field, text: &str| match is_label(text) {
             true => Ok(()),
             false => Err(InvalidChange::new(index, field, text, InvalidLabel::Syntax)),

@@ -214,7 +214,7 @@ impl ReplicaStore {
     }
 
     pub(crate) fn set_change_capture(&mut self, is_enabled: bool) {
-        self.store.captured = is_enabled.then(Default::default);
+        self.store.captured = is_enabled.then(|| self.store.captured.take().unwrap_or_default());
     }
 
     pub(crate) fn get_recorder_mut(&mut self) -> &mut Option<Box<crate::ChangeRecorder>> {

@@ -71,6 +71,11 @@ impl Writer {
         }
     }
 
+    /// Returns the last value of [`Self::set_owner_gap`].
+    pub fn has_owner_gap(&self, owner: OwnerIndex) -> bool {
+        self.gaps.owners.contains(&owner.0)
+    }
+
     /// Opens a gap, and lists the apps of the rows `ids` at once. Withdrawals need that, since they survive a kill
     /// without a commit. It may use up an earlier [`Self::reserve`].
     pub fn open_gap_for_rows<'a>(&mut self, owner: OwnerIndex, ids: impl IntoIterator<Item = &'a str>) {

@@ -199,7 +199,7 @@ impl Writer {
     /// Decides at once whether [`Selection::avoid_overdue`](crate::Selection::avoid_overdue) applies to the owner.
     pub fn set_owner_overdue(&mut self, owner: OwnerIndex, is_overdue: bool) {
         let offset = self.get_field_offset(owner, OVERDUE_FIELD);
-        if (self.heap.memory.load(offset) == OVERDUE_VALUE) != is_overdue {
+        if self.is_owner_overdue(owner) != is_overdue {
             self.change_answers(|writer| {
                 writer.heap.memory.publish(offset, if is_overdue { OVERDUE_VALUE } else { 0 })
             });
@@ -223,7 +223,8 @@ impl Writer {
         });
     }
 
-    fn is_owner_confirmed(&self, owner: OwnerIndex) -> bool {
+    /// Returns the last value of [`Self::set_owner_confirmed`].
+    pub fn is_owner_confirmed(&self, owner: OwnerIndex) -> bool {
         self.heap.memory.load(self.get_field_offset(owner, UNCONFIRMED_FIELD)) != UNCONFIRMED_VALUE
     }
 
@@ -231,6 +232,16 @@ impl Writer {
     pub fn get_owner_visibility(&self, owner: OwnerIndex) -> OwnerVisibility {
         self.rows.check_owner(owner);
         self.topology.load_state(&self.heap, owner).get_visibility()
+    }
+
+    /// Returns the last value of [`Self::set_owner_overdue`].
+    pub fn is_owner_overdue(&self, owner: OwnerIndex) -> bool {
+        self.heap.memory.load(self.get_field_offset(owner, OVERDUE_FIELD)) == OVERDUE_VALUE
+    }
+
+    /// Returns the last value of [`Self::set_rows_missing`].
+    pub fn are_rows_missing(&self) -> bool {
+        self.topology.are_rows_missing()
     }
 
     /// Returns the owners in the order of their indexes.

@@ -4,6 +4,12 @@ use super::Writer;
 use crate::{CapacityError, OwnerIndex, OwnerVisibility, RegionIndex};
 
 impl Writer {
+    /// Returns the region of an owner.
+    pub fn get_owner_region(&self, owner: OwnerIndex) -> RegionIndex {
+        self.rows.check_owner(owner);
+        RegionIndex(self.topology.load_state(&self.heap, owner).get_region())
+    }
+
     /// Commits, and moves `owner` with its rows to `region`. After an error the owner is unchanged.
     ///
     /// It costs two passes over the owner's rows. Meanwhile lookups omit them, and are stale if they find no other route.

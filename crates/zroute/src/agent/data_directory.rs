@@ -270,7 +270,7 @@ fn ignore_invalid_content<T>(result: anyhow::Result<Option<T>>) -> anyhow::Resul
 }
 
 /// Locks `path` until the returned file is closed or the process ends.
-pub(super) fn lock_file(path: &Path) -> anyhow::Result<File> {
+pub(crate) fn lock_file(path: &Path) -> anyhow::Result<File> {
     let mut file = match OpenOptions::new().create(true).truncate(false).write(true).mode(LOCK_FILE_MODE).open(path) {
         Ok(file) => file.set_permissions(Permissions::from_mode(LOCK_FILE_MODE)).map(|()| file)?,
         // The kernel remounts a failing disk read-only, and lookups need no disk.

@@ -18,6 +18,7 @@ use zroute_table::read_boot_clock;
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
 use super::feed::Feed;
+use super::followers::Publisher;
 use super::handle::{CommandQueues, MAX_QUEUED_COMMANDS};
 use super::log_thread::LogWrite;
 use super::member_log::MemberLog;
@@ -61,6 +62,7 @@ pub(crate) struct Driver {
     pub(super) node: Node,
     pub(super) transport: Transport,
     pub(super) outputs: DriverOutputs,
+    pub(super) followers: Option<Publisher>,
     pub(super) key_fingerprints: Vec<String>,
     pub(super) peer_errors: PeerErrors,
     pub(super) page_cache: PageCache,
@@ -96,6 +98,7 @@ impl Driver {
             node,
             transport,
             outputs,
+            followers: None,
             key_fingerprints: Vec::new(),
             peer_errors: PeerErrors::default(),
             page_cache: PageCache::default(),
@@ -212,6 +215,7 @@ impl Driver {
             self.node.table_mut().expire_freshness();
         }
         self.node.mark_overdue_members(self.next_renewal_time);
+        self.publish_owner_flags();
         self.maintain_feed();
         self.publish_commit();
         if self.agent.is_published() {
@@ -253,6 +257,9 @@ impl Driver {
         while let Some(event) = self.node.poll_event() {
             if std::mem::take(&mut is_first_event) {
                 self.publish_incompleteness();
+            }
+            if let Some(followers) = &mut self.followers {
+                followers.record_event(&self.node, &event);
             }
             match event {
                 Event::WriteLog { replace, content } => {
@@ -304,6 +311,7 @@ impl Driver {
         if !changed_members.is_empty() {
             self.publish_owners(changed_members);
         }
+        self.publish_to_followers();
         self.publish_pages();
         self.publish_commit();
         Ok(())

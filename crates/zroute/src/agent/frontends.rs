@@ -10,7 +10,7 @@ use zroute_table::{LastKnownReader, Reader};
 use zroute_xds::{XdsServer, XdsStatistics};
 
 use super::Sample;
-use crate::config::Settings;
+use crate::config::ListenAddresses;
 use crate::socket_activation::{SocketName, SocketStore};
 
 pub(crate) struct Frontends {
@@ -20,14 +20,14 @@ pub(crate) struct Frontends {
 }
 
 /// The sockets of the configured servers.
-pub(super) struct FrontendSockets {
+pub(crate) struct FrontendSockets {
     dns: Option<DnsSockets>,
     xds: Option<TcpListener>,
     startup_timeout: Duration,
 }
 
 impl FrontendSockets {
-    pub(super) fn acquire(settings: &Settings, store: &mut SocketStore) -> anyhow::Result<Self> {
+    pub(crate) fn acquire(settings: ListenAddresses<'_>, store: &mut SocketStore) -> anyhow::Result<Self> {
         let dns = bind_server("dns-addr", settings.dns_addr, |address| acquire_dns_sockets(address, store))?;
         let xds = bind_server("xds-addr", settings.xds_addr, |address| {
             store.acquire_socket(&SocketName::from_tcp(address), || TcpListener::bind(address))
@@ -38,7 +38,7 @@ impl FrontendSockets {
 
 impl Frontends {
     /// Starts the configured servers. They give no stale answer until [`Self::mark_published`].
-    pub(super) fn start(sockets: FrontendSockets, table: &Reader) -> anyhow::Result<Self> {
+    pub(crate) fn start(sockets: FrontendSockets, table: &Reader) -> anyhow::Result<Self> {
         let table = LastKnownReader::new_unpublished(table.clone());
         let dns = sockets.dns.map(|dns| DnsServer::start(dns, table.clone(), sockets.startup_timeout));
         let dns = dns.transpose().context("cannot start the DNS server")?;
@@ -47,16 +47,21 @@ impl Frontends {
         Ok(Self { dns, xds, table })
     }
 
+    /// Returns the reader of all interfaces that answer lookups.
+    pub(crate) fn get_table(&self) -> &LastKnownReader {
+        &self.table
+    }
+
     /// Must precede the first stop that any other interface shows.
-    pub(super) fn mark_published(&self) {
+    pub(crate) fn mark_published(&self) {
         self.table.mark_published();
     }
 
-    pub(super) fn get_dns_address(&self) -> Option<SocketAddr> {
+    pub(crate) fn get_dns_address(&self) -> Option<SocketAddr> {
         self.dns.as_ref().map(DnsServer::get_address)
     }
 
-    pub(super) fn get_xds_address(&self) -> Option<SocketAddr> {
+    pub(crate) fn get_xds_address(&self) -> Option<SocketAddr> {
         self.xds.as_ref().map(XdsServer::get_address)
     }
 

@@ -89,7 +89,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(super) fn new(dropped_log_lines: ErrorCounter) -> Self {
+    pub(crate) fn new(dropped_log_lines: ErrorCounter) -> Self {
         let create_histogram = |name: &str, help: &str| {
             Histogram::with_opts(HistogramOpts::new(name, help).buckets(DURATION_BUCKETS.into()))
                 .expect("the name and the buckets are valid")

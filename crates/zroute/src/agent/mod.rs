@@ -6,6 +6,7 @@ mod data_directory;
 mod driver;
 mod expected_writes;
 mod feed;
+mod followers;
 mod frontends;
 mod handle;
 mod history;
@@ -36,18 +37,19 @@ pub(crate) mod watchdog;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use tokio::sync::watch;
 use zroute_client::Status;
 use zroute_table::Reader;
 
-pub(crate) use self::data_directory::DataDirectory;
+pub(crate) use self::data_directory::{DataDirectory, lock_file};
 pub(crate) use self::driver::Driver;
 pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
-use self::frontends::Frontends;
+pub(crate) use self::followers::FollowerQueue;
+pub(crate) use self::frontends::{FrontendSockets, Frontends};
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::history::{HistorySnapshot, OwnSnapshot};
 pub(crate) use self::known_users::KnownUsers;
@@ -67,7 +69,7 @@ pub(crate) struct Agent {
     pub(crate) table: Reader,
     pub(crate) quarantine: Quarantine,
     pub(crate) own_history: OwnHistory,
-    pub(crate) metrics: Metrics,
+    pub(crate) metrics: Arc<Metrics>,
     pub(crate) directory: DataDirectory,
     pub(crate) known_users: watch::Sender<KnownUsers>,
     pub(crate) frontends: Frontends,
@@ -81,8 +83,7 @@ pub(crate) struct Agent {
     is_published: AtomicBool,
     /// Once a leave has ended, whether peers have confirmed it.
     leave_outcome: tokio::sync::watch::Sender<Option<bool>>,
-    /// The table is the previous process's, so it answers lookups before the agent is ready.
-    pub(crate) has_resumed_table: bool,
+    cluster: String,
     /// Conditions outside the protocol that need an operator's attention, by topic.
     warnings: Mutex<BTreeMap<&'static str, String>>,
 }

@@ -62,7 +62,7 @@ impl Driver {
         let now = self.get_time();
         let feed = &mut self.outputs.feed;
         if !feed.has_subscribers() && feed.published.take().is_some() {
-            self.node.set_change_capture(false);
+            self.node.set_change_capture(self.followers.is_some());
         }
         let Some(published) = &mut feed.published else { return };
         let mut freshness = get_freshness(&self.node, &self.agent.table);

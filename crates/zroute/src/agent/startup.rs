@@ -88,7 +88,7 @@ impl PreparedAgent {
             std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
         let (config, boot_id) =
             (create_config(settings, &transport, &directory), read_boot_id(settings.boot_id.as_deref())?);
-        let frontend_sockets = FrontendSockets::acquire(settings, sockets)?;
+        let frontend_sockets = FrontendSockets::acquire(settings.get_listen_addresses(), sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let contacts = directory.load_contacts()?;
@@ -151,7 +151,7 @@ impl PreparedAgent {
             table,
             quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
             own_history,
-            metrics: Metrics::new(dropped_log_lines),
+            metrics: Metrics::new(dropped_log_lines).into(),
             known_users: watch::Sender::new(KnownUsers::load(&directory, boot_id)),
             directory,
             frontends,
@@ -161,7 +161,7 @@ impl PreparedAgent {
             is_published: false.into(),
             stalled_writes: Default::default(),
             leave_outcome: Default::default(),
-            has_resumed_table,
+            cluster: settings.cluster.clone(),
             warnings: Default::default(),
         });
         agent.set_warning("corrupt-log", corruption_warning);

@@ -1,11 +1,12 @@
 //! Decides which requests are served: the bearer tokens, the client's user, and the checks that keep foreign web pages out.
 
 use std::net::IpAddr;
-use std::sync::{PoisonError, RwLock};
+use std::sync::{Arc, PoisonError, RwLock};
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, Method, Request, StatusCode};
 use subtle::ConstantTimeEq;
+use tokio_rustls::rustls::ServerConfig;
 
 use super::client_connection::create_disconnected_error;
 use super::error::{ApiError, ApiResult, quote_value};
@@ -22,11 +23,20 @@ pub(super) enum SocketKind {
 
 pub(crate) struct AccessPolicy {
     tokens: RwLock<Tokens>,
+    tls_config: RwLock<Option<Arc<ServerConfig>>>,
 }
 
 impl AccessPolicy {
-    pub(crate) fn new(tokens: Tokens) -> Self {
-        Self { tokens: RwLock::new(tokens) }
+    pub(crate) fn new(tokens: Tokens, tls_config: Option<Arc<ServerConfig>>) -> Self {
+        Self { tokens: RwLock::new(tokens), tls_config: RwLock::new(tls_config) }
+    }
+
+    pub(super) fn get_tls_config(&self) -> Option<Arc<ServerConfig>> {
+        self.tls_config.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(crate) fn set_tls_config(&self, config: Arc<ServerConfig>) {
+        *self.tls_config.write().unwrap_or_else(PoisonError::into_inner) = Some(config);
     }
 
     pub(crate) fn get_tokens(&self) -> Tokens {

@@ -49,6 +49,8 @@ struct ConnectionState {
     has_unflushed_output: bool,
     /// How many bytes of the next response's [`RESPONSE_PREFIX`] have been sent.
     sent_prefix_length: usize,
+    /// No probe fits in the stream, so a client that has closed its sending side counts as gone.
+    has_tls: bool,
 }
 
 impl ConnectionState {
@@ -65,7 +67,7 @@ impl ConnectionState {
         let is_acknowledged =
             self.sent_prefix_length > 0 && zroute_sys::count_unacknowledged_bytes(self.socket.as_fd())? == 0;
         let events = self.poll_events()?;
-        if events.intersects(PollFlags::HUP | PollFlags::ERR) {
+        if events.intersects(PollFlags::HUP | PollFlags::ERR) || (self.has_tls && !events.is_empty()) {
             return Ok(Some(false));
         }
         // A Unix socket reports a close as `HUP`.
@@ -87,13 +89,23 @@ pub(super) struct ClientConnection(Arc<Mutex<ConnectionState>>);
 impl ClientConnection {
     pub(super) fn new(socket: impl Socket, kind: SocketKind, connection_permits: Arc<Semaphore>) -> Self {
         let socket = Box::new(socket);
-        let state =
-            ConnectionState { socket, kind, connection_permits, has_unflushed_output: false, sent_prefix_length: 0 };
+        let state = ConnectionState {
+            socket,
+            kind,
+            connection_permits,
+            has_unflushed_output: false,
+            sent_prefix_length: 0,
+            has_tls: false,
+        };
         Self(Mutex::new(state).into())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ConnectionState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn mark_tls(&self) {
+        self.lock_state().has_tls = true;
     }
 
     /// Makes every end but a shutdown reset the connection, the end of the process included.

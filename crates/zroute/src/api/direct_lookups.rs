@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 
 use super::access::SocketKind;
-use super::{ApiState, lookups};
+use super::{LookupState, lookups};
 
 const READ_BUFFER_BYTES: usize = 2048;
 /// hyper applies the limits to an incomplete request of this length.
@@ -25,7 +25,7 @@ const FRAMING_HEADERS: [&str; 5] = ["connection", "content-length", "expect", "t
 
 /// Returns the bytes with which hyper must continue, or `None` if the client has closed the connection.
 pub(super) async fn serve_lookups(
-    api: &ApiState,
+    state: &LookupState,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     socket_kind: SocketKind,
     idle_timeout: Duration,
@@ -35,7 +35,7 @@ pub(super) async fn serve_lookups(
     while timeout_at(deadline, stream.read_buf(&mut input)).await?? > 0 {
         let mut offset = 0;
         while offset < input.len()
-            && let Some(length) = answer_lookup(api, socket_kind, &input[offset..], &mut known_headers, &mut output)
+            && let Some(length) = answer_lookup(state, socket_kind, &input[offset..], &mut known_headers, &mut output)
         {
             offset += length;
             if output.len() >= MAX_PENDING_OUTPUT_BYTES {
@@ -93,7 +93,7 @@ impl KnownHeaders {
 
 /// Appends the response to the request at the start of `input` and returns the request's length, if it is a plain lookup.
 fn answer_lookup(
-    api: &ApiState,
+    state: &LookupState,
     socket_kind: SocketKind,
     input: &[u8],
     known_headers: &mut Option<KnownHeaders>,
@@ -110,12 +110,12 @@ fn answer_lookup(
         _ => known_headers.insert(KnownHeaders::convert_headers(header_bytes, request.headers)?),
     };
     // The token may have been replaced since the previous request.
-    api.access.check_request(&known_headers.request, socket_kind).ok()?;
+    state.access.check_request(&known_headers.request, socket_kind).ok()?;
 
     thread_local!(static BODY: RefCell<Vec<u8>> = RefCell::default());
     BODY.with_borrow_mut(|body| {
         body.clear();
-        let status = lookups::try_write_answer(&api.agent, target, body)?;
+        let status = lookups::try_write_answer(state, target, body)?;
         for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()] {
             output.extend_from_slice(part.as_bytes());
         }
@@ -123,7 +123,7 @@ fn answer_lookup(
         output.extend_from_slice(itoa::Buffer::new().format(body.len()).as_bytes());
         write_date_header(output);
         output.extend_from_slice(body);
-        api.agent.metrics.count_response(status);
+        state.metrics.count_response(status);
         Some(length)
     })
 }

@@ -11,9 +11,8 @@ use zroute_client::{ErrorBody, ErrorDetail, HostApp};
 use zroute_table::HostMatch;
 
 use super::error::{ApiResult, quote_value};
-use super::lookups::{check_staleness, create_response};
+use super::lookups::{LookupState, check_staleness, create_response};
 use super::parameters::{Query, Segment};
-use crate::agent::Agent;
 
 pub(super) const PATH_PREFIX: &str = "/v1/hosts/";
 
@@ -25,28 +24,28 @@ pub(super) struct HostParameters {
 }
 
 /// Writes the answer to `body` if the request needs no decoding, and the table can answer it.
-pub(super) fn try_write_host(agent: &Agent, host: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+pub(super) fn try_write_host(state: &LookupState, host: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
     let is_plain = matches!(query, "" | "stale=false" | "stale=true") && !host.is_empty() && !host.contains(['%', '/']);
-    is_plain.then(|| write_host(agent, host, query == "stale=true", body).ok())?
+    is_plain.then(|| write_host(state, host, query == "stale=true", body).ok())?
 }
 
 /// Returns the app whose rows list a host: an exact name first, and then the longest wildcard.
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "reads", params(("host" = String, Path), HostParameters),
     responses((status = 200, description = "The app. 404 if no row lists the host, and 409 if two apps do", body = HostApp)))]
 pub(super) async fn resolve_host(
-    State(agent): State<Arc<Agent>>,
+    State(state): State<Arc<LookupState>>,
     Segment(host): Segment,
     Query(parameters): Query<HostParameters>,
 ) -> ApiResult<Response> {
     let mut body = Vec::new();
-    write_host(&agent, &host, parameters.stale == Some(true), &mut body).map(|status| create_response(status, body))
+    write_host(&state, &host, parameters.stale == Some(true), &mut body).map(|status| create_response(status, body))
 }
 
 /// An unknown host is an ordinary answer, so that it does not take its connection off the lookup threads.
-fn write_host(agent: &Agent, host: &str, allows_stale: bool, body: &mut Vec<u8>) -> ApiResult<StatusCode> {
+fn write_host(state: &LookupState, host: &str, allows_stale: bool, body: &mut Vec<u8>) -> ApiResult<StatusCode> {
     const INFALLIBLE: &str = "writing to a Vec cannot fail";
-    agent.check_lookups_ready()?;
-    let (found, stale) = check_staleness(agent.table.resolve_host(host), allows_stale)?;
+    state.check_ready()?;
+    let (found, stale) = check_staleness(state.get_table().resolve_host(host), allows_stale)?;
     let (status, code, subject) = match found {
         HostMatch::App(app) => {
             serde_json::to_writer(body, &HostApp { app: app.to_string(), stale }).expect(INFALLIBLE);

@@ -7,6 +7,8 @@ mod declared_parameters;
 mod direct_lookups;
 mod error;
 mod explain;
+mod follower_service;
+mod followers;
 mod history;
 mod hosts;
 mod instances;
@@ -49,8 +51,11 @@ pub(crate) use self::access::AccessPolicy;
 use self::body::BodyBudget;
 pub(crate) use self::body::MAX_BODY_BYTES;
 use self::error::{ApiError, ApiResult, quote_value};
+pub(crate) use self::follower_service::FollowerState;
+pub(crate) use self::lookups::LookupState;
 pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check, parse_hosts, parse_ports};
 pub(crate) use self::server::Listener;
+use self::server::Service;
 use self::watch::{Dispatcher, DispatcherHandle};
 use crate::agent::Agent;
 
@@ -59,7 +64,7 @@ const JSON_LINES: &str = "application/x-ndjson";
 /// The agent, the access policy, and the budgets that bound the memory of concurrent requests.
 pub(crate) struct ApiState {
     pub(crate) agent: Arc<Agent>,
-    pub(crate) access: AccessPolicy,
+    pub(crate) lookups: Arc<LookupState>,
     body_budget: BodyBudget,
     stream_permits: Arc<Semaphore>,
     dispatcher: DispatcherHandle,
@@ -69,8 +74,7 @@ pub(crate) struct ApiState {
     submission_lock: Arc<Mutex<()>>,
     /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
     revert_lock: RwLock<()>,
-    large_lookup_permits: Arc<Semaphore>,
-    waiting_lookup_permits: Semaphore,
+    follower_permits: Arc<Semaphore>,
     sample_permits: Semaphore,
     history_permits: Arc<Semaphore>,
     /// The protocol runs one survey at a time.
@@ -82,8 +86,8 @@ impl ApiState {
     pub(crate) fn new(agent: Arc<Agent>, access: AccessPolicy) -> (Self, Dispatcher) {
         let (dispatcher, dispatcher_handle) = Dispatcher::new();
         let state = Self {
+            lookups: LookupState::new(agent.frontends.get_table().clone(), access, agent.metrics.clone()).into(),
             agent,
-            access,
             body_budget: BodyBudget::new(),
             stream_permits: Semaphore::new(stream::MAX_CONCURRENT_STREAMS).into(),
             dispatcher: dispatcher_handle,
@@ -91,13 +95,16 @@ impl ApiState {
             wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
             submission_lock: Arc::default(),
             revert_lock: RwLock::default(),
-            large_lookup_permits: Semaphore::new(routes::MAX_CONCURRENT_LARGE_LOOKUPS).into(),
-            waiting_lookup_permits: Semaphore::new(routes::MAX_WAITING_LOOKUPS),
+            follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
             history_permits: Semaphore::new(history::MAX_CONCURRENT_READS).into(),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)
+    }
+
+    pub(crate) fn create_service(self: Arc<Self>) -> Service {
+        Service { lookups: self.lookups.clone(), agent: Some(self.agent.clone()), router: create_router(self) }
     }
 
     /// Waits for the results of the pending writes. Later writes are refused.
@@ -120,6 +127,12 @@ impl FromRef<RouterState> for Arc<ApiState> {
 impl FromRef<RouterState> for Arc<Agent> {
     fn from_ref(state: &RouterState) -> Self {
         state.0.agent.clone()
+    }
+}
+
+impl FromRef<RouterState> for Arc<LookupState> {
+    fn from_ref(state: &RouterState) -> Self {
+        state.0.lookups.clone()
     }
 }
 
@@ -155,6 +168,7 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(routes::get_routes))
         .routes(routes!(hosts::resolve_host))
         .routes(routes!(watch::watch_changes))
+        .routes(routes!(followers::upgrade_follower))
         .routes(routes!(watch::top::get_top))
         .routes(routes!(instances::search_apps))
         .routes(routes!(instances::list_prometheus_targets))
@@ -191,10 +205,13 @@ async fn get_openapi_document() -> Json<utoipa::openapi::OpenApi> {
     Json(document)
 }
 
+fn check_declared_parameters<S: Clone + Send + Sync + 'static>(router: OpenApiRouter<S>) -> Router<S> {
+    let (router, document) = router.split_for_parts();
+    router.route_layer(middleware::from_fn_with_state(Arc::new(document.paths), declared_parameters::check_query))
+}
+
 fn create_router(api: Arc<ApiState>) -> Router {
-    let (router, document) = register_endpoints(OpenApiRouter::default()).split_for_parts();
-    router
-        .route_layer(middleware::from_fn_with_state(Arc::new(document.paths), declared_parameters::check_query))
+    check_declared_parameters(register_endpoints(OpenApiRouter::default()))
         .merge(crate::status_page::create_router())
         .fallback(async |uri: Uri| {
             ApiError::new(

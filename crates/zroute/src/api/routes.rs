@@ -10,13 +10,11 @@ use tokio::time::{Instant, timeout_at};
 use zroute_client::Routes;
 use zroute_table::{InstanceBuffer, InstanceRef, LookupError, Row, Selection};
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::json::write_route_fields;
-use super::lookups::{check_staleness, create_response};
+use super::lookups::{LookupState, check_staleness, create_response};
 use super::parameters::{Segment, parse_name};
 use super::route_parameters::RouteParameters;
-use crate::agent::Agent;
 
 pub(super) const PATH_PREFIX: &str = "/v1/routes/";
 /// An answer with more routes is built off the serving thread.
@@ -45,9 +43,9 @@ enum Outcome {
 type Bounds = (usize, usize);
 
 /// Writes the answer to `body` if the lookup of `app` with `query` succeeds at once on the serving thread.
-pub(super) fn try_write_routes(agent: &Agent, app: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+pub(super) fn try_write_routes(state: &LookupState, app: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
     let lookup = Lookup { app: zroute_proto::parse_label(app).ok()?, parameters: RouteParameters::parse(query).ok()? };
-    let outcome = lookup.run_inline(agent, !lookup.parameters.get_wait().is_zero(), body).ok()?;
+    let outcome = lookup.run_inline(state, !lookup.parameters.get_wait().is_zero(), body).ok()?;
     matches!(outcome, Outcome::Answered).then_some(StatusCode::OK)
 }
 
@@ -55,18 +53,18 @@ pub(super) fn try_write_routes(agent: &Agent, app: &str, query: &str, body: &mut
 #[utoipa::path(get, path = "/v1/routes/{app}", tag = "reads", params(("app" = String, Path), RouteParameters),
     responses((status = 200, description = "The routes; none for an unknown app", body = Routes)))]
 pub(super) async fn get_routes(
-    State(api): State<Arc<ApiState>>,
+    State(state): State<Arc<LookupState>>,
     Segment(app): Segment,
     RawQuery(query): RawQuery,
 ) -> ApiResult<Response> {
     let (app, parameters) = (parse_name("app", &app)?, RouteParameters::parse(&query.unwrap_or_default())?);
     let (deadline, lookup) = (Instant::now() + parameters.get_wait(), Arc::new(Lookup { app, parameters }));
     loop {
-        let change = (Instant::now() < deadline).then(|| api.agent.table.watch_app(&lookup.app));
-        if let Some(body) = lookup.clone().find_answer(&api, change.is_some()).await? {
+        let change = (Instant::now() < deadline).then(|| state.get_table().watch_app(&lookup.app));
+        if let Some(body) = lookup.clone().find_answer(&state, change.is_some()).await? {
             return Ok(create_response(StatusCode::OK, body));
         }
-        let _permit = api.waiting_lookup_permits.try_acquire().map_err(|_| {
+        let _permit = state.waiting_lookup_permits.try_acquire().map_err(|_| {
             ApiError::unavailable("overloaded", format!("{MAX_WAITING_LOOKUPS} lookups are waiting for a route"))
         })?;
         if let Some(change) = change {
@@ -77,31 +75,31 @@ pub(super) async fn get_routes(
 
 impl Lookup {
     /// Returns the body of the response, or `None` if there is no route and `may_wait`.
-    async fn find_answer(self: Arc<Self>, api: &ApiState, may_wait: bool) -> ApiResult<Option<Vec<u8>>> {
+    async fn find_answer(self: Arc<Self>, state: &Arc<LookupState>, may_wait: bool) -> ApiResult<Option<Vec<u8>>> {
         let mut body = Vec::new();
-        match self.run_inline(&api.agent, may_wait, &mut body)? {
+        match self.run_inline(state, may_wait, &mut body)? {
             Outcome::Answered => return Ok(Some(body)),
             Outcome::Empty => return Ok(None),
             Outcome::TooLarge => {}
         }
-        let (agent, permit) = (api.agent.clone(), api.large_lookup_permits.clone().acquire_owned().await);
+        let (state, permit) = (state.clone(), state.large_lookup_permits.clone().acquire_owned().await);
         let look_up = move || {
             let (mut buffer, _permit) = (InstanceBuffer::default(), permit);
-            let outcome = self.run(&agent, (usize::MAX, usize::MAX), may_wait, &mut buffer, &mut body)?;
+            let outcome = self.run(&state, (usize::MAX, usize::MAX), may_wait, &mut buffer, &mut body)?;
             Ok(matches!(outcome, Outcome::Answered).then_some(body))
         };
         tokio::task::spawn_blocking(look_up).await?
     }
 
-    fn run_inline(&self, agent: &Agent, may_wait: bool, body: &mut Vec<u8>) -> ApiResult<Outcome> {
+    fn run_inline(&self, state: &LookupState, may_wait: bool, body: &mut Vec<u8>) -> ApiResult<Outcome> {
         thread_local!(static BUFFER: RefCell<InstanceBuffer> = RefCell::default());
-        agent.check_lookups_ready()?;
-        BUFFER.with_borrow_mut(|buffer| self.run(agent, (MAX_INLINE_ROUTES, MAX_INLINE_VISITS), may_wait, buffer, body))
+        state.check_ready()?;
+        BUFFER.with_borrow_mut(|buffer| self.run(state, (MAX_INLINE_ROUTES, MAX_INLINE_VISITS), may_wait, buffer, body))
     }
 
     fn run(
         &self,
-        agent: &Agent,
+        state: &LookupState,
         (max_route_count, max_visit_count): Bounds,
         may_wait: bool,
         buffer: &mut InstanceBuffer,
@@ -109,7 +107,7 @@ impl Lookup {
     ) -> ApiResult<Outcome> {
         self.parameters.with_selection(|selection| {
             let look_up = |selection: &Selection<'_>, limit, buffer: &mut InstanceBuffer| {
-                agent.table.try_lookup_selected_into(&self.app, selection, limit, max_visit_count, buffer)
+                state.get_table().try_lookup_selected_into(&self.app, selection, limit, max_visit_count, buffer)
             };
             let limit = self.parameters.get_limit().min(max_route_count.saturating_add(1));
             let (mut result, mut is_sleeping) = (look_up(selection, limit, buffer), false);

@@ -11,16 +11,17 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{Request, Version};
+use axum::http::{Request, StatusCode, Version};
 use axum::response::IntoResponse;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockRef, Socket, Type};
@@ -28,14 +29,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
 use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection};
 use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
-use super::{ApiState, create_router, direct_lookups, lookups};
+use super::{LookupState, direct_lookups, lookups};
+use crate::agent::Agent;
 use crate::config::ApiListenAddress;
+use crate::follow::wire;
 use crate::socket_activation::{SocketName, SocketStore};
 
 /// For each listener, so that the clients of one cannot exclude those of another. Further connections wait in the
@@ -52,6 +56,24 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The first byte of a TLS connection. No HTTP request starts with it.
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a listener serves.
+#[derive(Clone)]
+pub(crate) struct Service {
+    pub(super) lookups: Arc<LookupState>,
+    pub(super) router: Router,
+    /// `None` on a follower, whose router has no write.
+    pub(super) agent: Option<Arc<Agent>>,
+}
+
+impl Service {
+    fn is_ready(&self) -> bool {
+        self.agent.as_ref().map_or(self.lookups.check_ready().is_ok(), |agent| agent.is_published())
+    }
+}
 
 pub(crate) enum Listener {
     Tcp(TcpListener),
@@ -89,20 +111,14 @@ impl Listener {
     }
 
     /// Serves connections until the task is aborted. They wait for the agent to be ready, for at most `startup_timeout`.
-    pub(crate) async fn serve(self, api: Arc<ApiState>, request_runtime: Handle, startup_timeout: Duration) {
+    pub(crate) async fn serve(self, service: Service, request_runtime: Handle, startup_timeout: Duration) {
         let deadline = Instant::now() + startup_timeout;
-        while !api.agent.is_published() && Instant::now() < deadline {
+        while !service.is_ready() && Instant::now() < deadline {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
         }
-        let router = create_router(api.clone());
         let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         while let Ok(permit) = connection_permits.clone().acquire_owned().await {
-            let connection = Connection {
-                api: api.clone(),
-                router: router.clone(),
-                request_runtime: request_runtime.clone(),
-                permit,
-            };
+            let connection = Connection { service: service.clone(), request_runtime: request_runtime.clone(), permit };
             let result = match &self {
                 Self::Tcp(listener) => {
                     listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve(stream)))
@@ -210,8 +226,7 @@ impl Stream for ResettingSocket {
 }
 
 struct Connection {
-    api: Arc<ApiState>,
-    router: Router,
+    service: Service,
     request_runtime: Handle,
     permit: OwnedSemaphorePermit,
 }
@@ -226,7 +241,8 @@ impl Connection {
     }
 
     async fn serve<S: Stream>(self, mut stream: S) {
-        let Ok(Some(unanswered)) = direct_lookups::serve_lookups(&self.api, &mut stream, S::KIND, IDLE_TIMEOUT).await
+        let Ok(Some(unanswered)) =
+            direct_lookups::serve_lookups(&self.service.lookups, &mut stream, S::KIND, IDLE_TIMEOUT).await
         else {
             return;
         };
@@ -247,11 +263,21 @@ impl Connection {
         // A connection that its client has reset has no peer address.
         let Ok(tcp_client) = &stream.get_tcp_client() else { return };
         let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
-        let mut stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
-        let (router, access, agent) = (&TowerToHyperService::new(self.router), &self.api.access, &*self.api.agent);
+        let Service { lookups, router, agent } = &self.service;
+        let (router, access, is_upgraded) =
+            (&TowerToHyperService::new(router.clone()), &lookups.access, AtomicBool::new(false));
+        let tls_config = unanswered.starts_with(&[TLS_HANDSHAKE_RECORD]).then(|| access.get_tls_config()).flatten();
+        let mut stream: Box<dyn wire::Stream> =
+            Box::new(tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone()));
+        if let Some(config) = tls_config {
+            client.mark_tls();
+            let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream));
+            let Ok(Ok(tls_stream)) = handshake.await else { return };
+            stream = Box::new(tls_stream);
+        }
         let service = service_fn(|mut request: Request<Incoming>| {
             let response = match access.check_request(&request, S::KIND) {
-                Ok(()) => lookups::try_fast_lookup(&self.api.agent, &request),
+                Ok(()) => lookups::try_fast_lookup(lookups, &request),
                 Err(error) => Some(error.into_response()),
             };
             let future = match response {
@@ -262,16 +288,22 @@ impl Connection {
                         client.enable_reset_on_close();
                     }
                     request.extensions_mut().insert(client.clone());
+                    request.extensions_mut().insert(S::KIND);
                     let respond = async move {
-                        match access.check_user(agent, request.method(), tcp_client.as_ref()).await {
-                            Ok(()) => router.call(request).await,
-                            Err(error) => Ok(error.into_response()),
+                        if let Some(agent) = agent
+                            && let Err(error) = access.check_user(agent, request.method(), tcp_client.as_ref()).await
+                        {
+                            return Ok(error.into_response());
                         }
+                        router.call(request).await
                     };
                     respond.right_future()
                 }
             };
-            future.inspect_ok(|response| self.api.agent.metrics.count_response(response.status()))
+            future.inspect_ok(|response| {
+                lookups.metrics.count_response(response.status());
+                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
+            })
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -281,11 +313,13 @@ impl Connection {
             // Otherwise hyper may copy a stream's chunks into a buffer of its own.
             .writev(true)
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(&mut stream), service);
+            .serve_connection(TokioIo::new(stream), service)
+            .with_upgrades();
+        let mut socket = client.clone();
         if let Err(error) = connection.await {
             tracing::debug!(%error, "an API connection failed");
-        } else if stream.shutdown().await.is_ok() {
-            let _ = tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+        } else if !is_upgraded.load(Ordering::Relaxed) && socket.shutdown().await.is_ok() {
+            let _ = tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
         }
     }
 }

@@ -8,7 +8,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use zroute_client::{Quarantine, Status};
 
+use super::ApiState;
 use super::error::ApiResult;
+use super::followers::MAX_FOLLOWERS;
 use crate::agent::{Agent, Sample};
 
 /// Returns the agent's state, also before it is ready.
@@ -36,21 +38,16 @@ pub(super) async fn list_quarantine(State(agent): State<Arc<Agent>>) -> Json<Qua
 /// Returns the metrics in the Prometheus text format.
 #[utoipa::path(get, path = "/metrics", tag = "diagnostics",
     responses((status = 200, description = "The metrics", body = String, content_type = "text/plain")))]
-pub(super) async fn get_metrics(State(agent): State<Arc<Agent>>) -> ApiResult<impl IntoResponse> {
+pub(super) async fn get_metrics(State(api): State<Arc<ApiState>>) -> ApiResult<impl IntoResponse> {
+    let (agent, follower_count) = (&api.agent, MAX_FOLLOWERS - api.follower_permits.available_permits());
     let status = agent.get_status().await;
     let mut samples = agent.protocol.run_query(|driver| driver.collect_samples()).await?;
     samples.extend(agent.collect_route_samples().await?);
     samples.extend(agent.frontends.collect_samples());
+    samples.extend(create_status_samples(&status));
     samples.extend([
-        Sample::new("build_info", "The agent's release.", 1).with_label("version", &status.agent_version),
-        Sample::new("uptime_seconds", "Time since the agent started.", status.uptime_seconds),
-        Sample::new("ready", "Whether the agent has completed its start.", status.ready.into()),
-        Sample::new("fresh", "Whether lookups are answered as up to date.", status.fresh.into()),
+        Sample::new("followers", "Connected followers.", follower_count as u64),
         Sample::new("drained", "Whether this node is drained.", status.drained.into()),
-        Sample::new("warnings", "Warnings in /v1/status.", status.warnings.len() as u64),
-        Sample::new("rows", "Rows held, routable or not.", status.row_count),
-        Sample::new("changes_total", "Row changes applied.", status.change_count),
-        Sample::new("masked_members", "Live members that this node has not caught up with.", status.masked_count),
         Sample::new("quarantine_entries", "Entries in /v1/quarantine.", status.quarantine_count),
     ]);
     for (label, count) in [("alive", status.alive_count), ("dead", status.dead_count)] {
@@ -60,4 +57,18 @@ pub(super) async fn get_metrics(State(agent): State<Arc<Agent>>) -> ApiResult<im
         samples.push(Sample::new("rejections_total", "Quarantined updates.", count).with_label("reason", reason));
     }
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], agent.metrics.encode_text(samples)))
+}
+
+/// Returns the samples that both an agent and a follower have.
+pub(super) fn create_status_samples(status: &Status) -> Vec<Sample> {
+    vec![
+        Sample::new("build_info", "The agent's release.", 1).with_label("version", &status.agent_version),
+        Sample::new("uptime_seconds", "Time since the agent started.", status.uptime_seconds),
+        Sample::new("ready", "Whether the agent has completed its start.", status.ready.into()),
+        Sample::new("fresh", "Whether lookups are answered as up to date.", status.fresh.into()),
+        Sample::new("warnings", "Warnings in /v1/status.", status.warnings.len() as u64),
+        Sample::new("rows", "Rows held, routable or not.", status.row_count),
+        Sample::new("changes_total", "Row changes applied.", status.change_count),
+        Sample::new("masked_members", "Live members that this node has not caught up with.", status.masked_count),
+    ]
 }

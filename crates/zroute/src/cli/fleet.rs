@@ -56,7 +56,7 @@ async fn wait_until_ready(client: &Client) {
     }
 }
 
-fn build_status_table(status: &Status) -> Table {
+fn push_agent_rows(table: &mut Table, status: &Status) {
     let state = match (status.ready, status.fresh) {
         (false, _) => "not ready (joining the fleet or fetching its table)",
         (true, false) => "stale (writes are accepted, lookups may be outdated)",
@@ -64,8 +64,6 @@ fn build_status_table(status: &Status) -> Table {
     };
     let drain_note = if status.drained { ", drained" } else { "" };
     let servers = format!("{} alive, {} dead, {} masked", status.alive_count, status.dead_count, status.masked_count);
-    let uptime = format_duration(Duration::from_secs(status.uptime_seconds));
-    let mut table = Table::default();
     table.push_row(&[&"Node", &format_args!("{} in {}", status.node, status.region)]);
     table.push_row(&[&"State", &format_args!("{state}{drain_note}")]);
     table.push_row(&[&"Servers", &servers]);
@@ -76,6 +74,27 @@ fn build_status_table(status: &Status) -> Table {
     table.push_row(&[&"Keys", &status.key_fingerprints.join(", ")]);
     table.push_row(&[&"Table", &status.table_path]);
     table.push_row(&[&"Gossip", &status.gossip_address]);
+}
+
+fn push_follower_rows(table: &mut Table, status: &Status, upstream: &str) {
+    let state = match (status.ready, status.fresh) {
+        (false, _) => "not ready (fetching its table)",
+        (true, false) => "stale (lookups may be outdated)",
+        (true, true) => "ready",
+    };
+    table.push_row(&[&"Upstream", &if upstream.is_empty() { "none" } else { upstream }]);
+    table.push_row(&[&"State", &state]);
+    table.push_row(&[&"Rows", &status.row_count]);
+    table.push_row(&[&"Table", &status.table_path]);
+}
+
+fn build_status_table(status: &Status) -> Table {
+    let uptime = format_duration(Duration::from_secs(status.uptime_seconds));
+    let mut table = Table::default();
+    match &status.upstream {
+        Some(upstream) => push_follower_rows(&mut table, status, upstream),
+        None => push_agent_rows(&mut table, status),
+    }
     table.push_row(&[&"API", &status.api_address]);
     for (title, address) in [("DNS", &status.dns_address), ("xDS", &status.xds_address)] {
         if let Some(address) = address {

@@ -60,7 +60,7 @@ fn suggest_key(unknown_key: &str, command: &Command) -> String {
     let candidates = command.get_arguments().filter(|argument| !argument.is_hide_set()).map(get_key);
     match candidates.map(|key| (strsim::jaro_winkler(key, unknown_key), key)).max_by(|a, b| a.0.total_cmp(&b.0)) {
         Some((similarity, key)) if similarity >= MIN_SUGGESTION_SIMILARITY => format!("; did you mean {key}?"),
-        _ => "; `zroute agent --help` lists the keys".to_owned(),
+        _ => format!("; `zroute {} --help` lists the keys", command.get_name()),
     }
 }
 

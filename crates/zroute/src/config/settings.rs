@@ -13,6 +13,7 @@ use zroute_proto::{RouteRemovalLimit, Tuning, parse_label, parse_region};
 use zroute_transport::{DEFAULT_CLUSTER, LiveTransport};
 
 use super::TokenScope;
+use super::sources::CommandSettings;
 
 /// The format of the lines on standard error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -21,8 +22,9 @@ pub(crate) enum LogFormat {
     Json,
 }
 
+/// The validated settings of an agent.
 #[derive(Args, Clone, Debug)]
-pub(crate) struct Settings {
+pub struct Settings {
     /// This server's name, unique in the fleet: letters, digits and hyphens
     #[arg(long, value_name = "NAME", value_parser = parse_label)]
     pub(crate) node: String,
@@ -71,6 +73,10 @@ pub(crate) struct Settings {
     /// File with a second bearer token, which permits only reads; reloaded when it changes
     #[arg(long, value_name = "FILE")]
     pub(crate) api_read_token_file: Option<PathBuf>,
+
+    /// PEM file with a certificate chain and its key; each TCP api-addr then also accepts TLS; reloaded when it changes
+    #[arg(long, value_name = "FILE")]
+    pub(crate) api_tls_file: Option<PathBuf>,
 
     /// Threads for HTTP lookups, and again for other requests; allow one per 30,000 lookups/s
     #[arg(long, value_name = "COUNT", default_value = "2", value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -160,24 +166,47 @@ pub(crate) enum ApiListenAddress {
     Unix(PathBuf),
 }
 
+/// Where an agent or a follower serves its clients.
+#[derive(Clone, Copy)]
+pub(crate) struct ListenAddresses<'a> {
+    pub(crate) api_addr: &'a [ApiListenAddress],
+    pub(crate) dns_addr: Option<SocketAddr>,
+    pub(crate) xds_addr: Option<SocketAddr>,
+}
+
+impl ListenAddresses<'_> {
+    pub(super) fn find_public_api_address(self) -> Option<SocketAddr> {
+        self.api_addr.iter().find_map(|address| match address {
+            ApiListenAddress::Tcp(address) if !address.ip().to_canonical().is_loopback() => Some(*address),
+            _ => None,
+        })
+    }
+}
+
 impl Settings {
+    pub(crate) fn get_listen_addresses(&self) -> ListenAddresses<'_> {
+        ListenAddresses { api_addr: &self.api_addr, dns_addr: self.dns_addr, xds_addr: self.xds_addr }
+    }
+
     /// Returns the token files that are set.
     pub(crate) fn list_token_files(&self) -> Vec<(TokenScope, PathBuf)> {
         let files = [(TokenScope::Read, &self.api_read_token_file), (TokenScope::Write, &self.api_token_file)];
         files.into_iter().filter_map(|(scope, path)| Some((scope, path.clone()?))).collect()
     }
+}
 
-    /// Checks the rules that involve several settings.
-    pub(super) fn validate(&self) -> anyhow::Result<()> {
+impl CommandSettings for Settings {
+    const COMMAND_NAME: &str = "agent";
+
+    fn validate(&self) -> anyhow::Result<()> {
         ensure!(
             self.advertise_addr.is_some() || !self.gossip_addr.ip().is_unspecified(),
             "peers cannot dial gossip-addr {}: set advertise-addr to this server's IP address and port",
             self.gossip_addr
         );
-        for address in &self.api_addr {
-            let ApiListenAddress::Tcp(address) = address else { continue };
+        if let Some(address) = self.get_listen_addresses().find_public_api_address() {
             ensure!(
-                address.ip().to_canonical().is_loopback() || !self.list_token_files().is_empty(),
+                !self.list_token_files().is_empty(),
                 "api-addr {address} is not a loopback address, so it needs a bearer token: set api-token-file, or \
                  api-read-token-file for reads only"
             );
@@ -186,7 +215,7 @@ impl Settings {
     }
 }
 
-fn parse_socket_address(text: &str) -> Result<SocketAddr, &'static str> {
+pub(super) fn parse_socket_address(text: &str) -> Result<SocketAddr, &'static str> {
     text.parse().map_err(|_| "expected IP:PORT, such as 10.0.0.1:7401 or [fdaa::1]:7401")
 }
 
@@ -198,7 +227,7 @@ fn parse_advertised_address(text: &str) -> Result<SocketAddr, &'static str> {
     Ok(address)
 }
 
-fn parse_seed(text: &str) -> Result<String, &'static str> {
+pub(super) fn parse_seed(text: &str) -> Result<String, &'static str> {
     let text = text.trim();
     let is_host_name = |host: &str| {
         !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
@@ -210,7 +239,7 @@ fn parse_seed(text: &str) -> Result<String, &'static str> {
     }
 }
 
-fn parse_api_address(text: &str) -> Result<ApiListenAddress, String> {
+pub(super) fn parse_api_address(text: &str) -> Result<ApiListenAddress, String> {
     match text.parse()? {
         ApiAddress::Unix(path) => Ok(ApiListenAddress::Unix(path)),
         ApiAddress::Tcp(authority) => {

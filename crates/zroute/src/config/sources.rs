@@ -1,10 +1,11 @@
-//! Merges flags, environment variables and the config file into [`Settings`].
+//! Merges flags, environment variables and the config file into the settings of an agent or a follower.
 //!
 //! The command line is first parsed without types. Each value is then checked on its own, so that an error names the
 //! flag, the variable or the line that it came from.
 
 use std::error::Error as _;
 use std::ffi::OsString;
+use std::marker::PhantomData;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail};
@@ -12,16 +13,31 @@ use clap::error::ContextKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, value_parser};
 
-use super::Settings;
 use super::file::read_config_file;
+use super::{FollowerSettings, Settings};
 
 const CONFIG_ARGUMENT: &str = "config";
 
-/// The flags and environment variables of `zroute agent`, not yet validated.
+/// The arguments of `zroute agent`.
+pub type AgentArguments = Arguments<Settings>;
+/// The arguments of `zroute follow`.
+pub type FollowerArguments = Arguments<FollowerSettings>;
+
+/// The flags and environment variables of a command with the settings `S`, not yet validated.
 #[derive(Clone, Debug)]
-pub struct AgentArguments {
+pub struct Arguments<S> {
     matches: ArgMatches,
     config_path: Option<PathBuf>,
+    settings: PhantomData<S>,
+}
+
+/// The settings of a command that keeps running.
+pub trait CommandSettings: Args {
+    /// The subcommand.
+    const COMMAND_NAME: &str;
+
+    /// Checks the rules that involve several settings.
+    fn validate(&self) -> anyhow::Result<()>;
 }
 
 /// The values of one setting, and a description of their origin for error messages.
@@ -36,9 +52,9 @@ impl Assignment {
         self.values.iter().map(|value| [format!("--{}=", self.key).into(), value.clone()].into_iter().collect())
     }
 
-    fn validate(&self) -> anyhow::Result<()> {
+    fn validate(&self, command: &Command) -> anyhow::Result<()> {
         for (flag, value) in self.to_flags().zip(&self.values) {
-            let command = create_typed_command().mut_args(|argument| argument.required(false));
+            let command = command.clone().mut_args(|argument| argument.required(false));
             let Err(error) = command.try_get_matches_from([flag]) else { continue };
             let cause = match (error.source(), error.get(ContextKind::ValidValue)) {
                 (Some(source), _) => source.to_string(),
@@ -51,8 +67,8 @@ impl Assignment {
     }
 }
 
-fn create_typed_command() -> Command {
-    Settings::augment_args(Command::new("agent").no_binary_name(true).disable_help_flag(true))
+fn create_typed_command<S: CommandSettings>() -> Command {
+    S::augment_args(Command::new(S::COMMAND_NAME).no_binary_name(true).disable_help_flag(true))
 }
 
 /// Returns the setting's name as a flag and as a TOML key.
@@ -64,7 +80,7 @@ fn get_variable_name(key: &str) -> String {
     format!("ZROUTE_{}", key.to_ascii_uppercase().replace('-', "_"))
 }
 
-impl Args for AgentArguments {
+impl<S: CommandSettings> Args for Arguments<S> {
     fn augment_args(command: Command) -> Command {
         let config = Arg::new(CONFIG_ARGUMENT)
             .long(CONFIG_ARGUMENT)
@@ -72,7 +88,7 @@ impl Args for AgentArguments {
             .env(get_variable_name(CONFIG_ARGUMENT))
             .value_parser(value_parser!(PathBuf))
             .help("TOML file with any of the settings below; flags and environment variables override it");
-        let typed_command = create_typed_command();
+        let typed_command = create_typed_command::<S>();
         command.arg(config).args(typed_command.get_arguments().map(|argument| {
             let variable_name = get_variable_name(get_key(argument));
             argument.clone().required(false).value_parser(value_parser!(OsString)).env(variable_name)
@@ -84,9 +100,13 @@ impl Args for AgentArguments {
     }
 }
 
-impl FromArgMatches for AgentArguments {
+impl<S> FromArgMatches for Arguments<S> {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        Ok(Self { matches: matches.clone(), config_path: matches.get_one(CONFIG_ARGUMENT).cloned() })
+        Ok(Self {
+            matches: matches.clone(),
+            config_path: matches.get_one(CONFIG_ARGUMENT).cloned(),
+            settings: PhantomData,
+        })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
@@ -95,7 +115,7 @@ impl FromArgMatches for AgentArguments {
     }
 }
 
-impl AgentArguments {
+impl<S: CommandSettings> Arguments<S> {
     /// Uses `path` as the config file, whatever `--config` says.
     #[must_use]
     pub fn with_config_file(self, path: PathBuf) -> Self {
@@ -103,10 +123,11 @@ impl AgentArguments {
     }
 
     /// Reads the config file and returns the validated settings.
-    pub(crate) fn resolve_settings(&self) -> anyhow::Result<Settings> {
+    pub(crate) fn resolve_settings(&self) -> anyhow::Result<S> {
         let assignments = self.collect_assignments()?;
-        let matches = create_typed_command().try_get_matches_from(assignments.iter().flat_map(Assignment::to_flags))?;
-        let settings = Settings::from_arg_matches(&matches)?;
+        let matches =
+            create_typed_command::<S>().try_get_matches_from(assignments.iter().flat_map(Assignment::to_flags))?;
+        let settings = S::from_arg_matches(&matches)?;
         settings.validate()?;
         Ok(settings)
     }
@@ -118,7 +139,7 @@ impl AgentArguments {
     }
 
     fn collect_assignments(&self) -> anyhow::Result<Vec<Assignment>> {
-        let command = create_typed_command();
+        let command = create_typed_command::<S>();
         let mut file_assignments = match &self.config_path {
             Some(path) => read_config_file(path, &command).with_context(|| format!("config file {path:?}"))?,
             None => Vec::new(),
@@ -127,7 +148,7 @@ impl AgentArguments {
         for argument in command.get_arguments() {
             let key = get_key(argument);
             let from_file = file_assignments.extract_if(.., |assignment| assignment.key == key).next();
-            from_file.as_ref().map(Assignment::validate).transpose()?;
+            from_file.as_ref().map(|assignment| assignment.validate(&command)).transpose()?;
             let id = argument.get_id().as_str();
             let values: Vec<_> = self.matches.get_many::<OsString>(id).into_iter().flatten().cloned().collect();
             let create_assignment = |origin| Assignment { key: key.to_owned(), values: values.clone(), origin };
@@ -138,7 +159,7 @@ impl AgentArguments {
                 _ => from_file,
             };
             if let Some(assignment) = assignment {
-                assignment.validate()?;
+                assignment.validate(&command)?;
                 assignments.push(assignment);
             } else if argument.is_required_set() {
                 let variable_name = get_variable_name(key);

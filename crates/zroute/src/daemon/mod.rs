@@ -14,25 +14,31 @@
 //! | main | Signals, watchdog, reloads; its `files` pool reads and saves small files and resolves seeds | Nothing |
 
 mod allocator;
+mod follower;
 mod logging;
 mod reload;
 mod runtimes;
 mod supervisor;
 
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::ErrorCounter;
+use zroute_client::ApiAddress;
 use zroute_transport::{ClusterKey, ClusterKeys};
 
+pub use self::follower::run_follower;
 use self::runtimes::Runtimes;
 use self::supervisor::Supervisor;
 use crate::agent::{AgentInputs, DataDirectory, EssentialTasks, PreparedAgent, spawn_thread};
 use crate::api::{AccessPolicy, ApiState, Listener};
-use crate::config::{AgentArguments, ApiListenAddress, LogFormat, Settings, read_tokens};
+use crate::config::{
+    AgentArguments, ApiListenAddress, ListenAddresses, LogFormat, Settings, read_server_tls_config, read_tokens,
+};
 use crate::health::run_health_thread;
 use crate::socket_activation::SocketStore;
 
@@ -42,7 +48,7 @@ pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let settings = arguments.resolve_settings()?;
     let log_format = settings.log_format;
     let (_flush_guard, dropped_log_lines) = logging::start_logging(log_format, settings.log_level);
-    let runtimes = Runtimes::create(&settings)?;
+    let runtimes = Runtimes::create(settings.api_threads)?;
     let supervisor = {
         let _context = runtimes.main.enter();
         start_components(&settings, &runtimes, dropped_log_lines)
@@ -50,6 +56,10 @@ pub fn run_agent(arguments: AgentArguments) -> anyhow::Result<ExitCode> {
     let is_started = supervisor.is_ok();
     let result = supervisor.and_then(|supervisor| runtimes.main.block_on(supervisor.supervise(&runtimes)));
     runtimes.shut_down();
+    report_exit(result, is_started, log_format)
+}
+
+fn report_exit(result: anyhow::Result<ExitCode>, is_started: bool, log_format: LogFormat) -> anyhow::Result<ExitCode> {
     match result {
         Ok(exit_code) => Ok(exit_code),
         Err(error) if !is_started && log_format == LogFormat::Text => Err(error),
@@ -68,19 +78,14 @@ fn start_components(
     dropped_log_lines: ErrorCounter,
 ) -> anyhow::Result<Supervisor> {
     let hangup = signal(SignalKind::hangup())?;
-    // The usual soft limit of 1,024 descriptors is below the API's bound on connections.
-    let descriptor_limit = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit });
-
     let keys = ClusterKeys::load(&settings.key_file)?;
     let token_files = settings.list_token_files();
-    let access = AccessPolicy::new(read_tokens(&token_files)?);
+    let tls_config = settings.api_tls_file.as_deref().map(read_server_tls_config).transpose()?;
+    let access = AccessPolicy::new(read_tokens(&token_files)?, tls_config);
     let directory = DataDirectory::open(&settings.data_dir, &settings.node, &settings.cluster)?;
-    let mut sockets = SocketStore::inherit_sockets(settings)?;
-    let bind_listeners = async {
-        settings.api_addr.iter().map(|address| Listener::bind(address, &mut sockets)).collect::<anyhow::Result<_>>()
-    };
-    let (listeners, api_addresses): (Vec<_>, _) = runtimes.lookups.block_on(bind_listeners)?;
+    let addresses = settings.get_listen_addresses();
+    let mut sockets = SocketStore::inherit_sockets(addresses)?;
+    let (listeners, api_addresses) = bind_listeners(addresses, runtimes, &mut sockets)?;
     let inputs = AgentInputs { keys: keys.clone(), directory, api_addresses, dropped_log_lines };
     let prepared = PreparedAgent::new(settings, inputs, &mut sockets)?;
     let (api, dispatcher) = ApiState::new(prepared.agent.clone(), access);
@@ -92,18 +97,38 @@ fn start_components(
     let health_agent = api.agent.clone();
     spawn_thread(&mut tasks, "health", move || run_health_thread(health_agent, check_updates))?;
     spawn_thread(&mut tasks, "watch", move || dispatcher.run(feed))?;
-    tasks.spawn(reload::reload_secrets(api.clone(), (settings.key_file.clone(), keys), token_files, hangup));
+    let (keys, tls_path) = ((settings.key_file.clone(), keys), settings.api_tls_file.clone());
+    tasks.spawn(reload::reload_secrets(api.clone(), keys, token_files, tls_path, hangup));
     tasks.spawn(allocator::trim_heaps());
-    let servers = listeners
-        .into_iter()
-        .map(|listener| listener.serve(api.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout()));
+    let service = api.clone().create_service();
+    let servers = listeners.into_iter().map(|listener| {
+        listener.serve(service.clone(), runtimes.requests.handle().clone(), sockets.get_startup_timeout())
+    });
     let api_servers = servers.map(|server| runtimes.lookups.spawn(server).abort_handle()).collect();
-    let socket_paths = settings.api_addr.iter().filter_map(|address| match address {
+    let (socket_paths, watchdog_timeout) = (list_transient_paths(addresses, &sockets), settings.watchdog_timeout);
+    Ok(Supervisor { agent, api, tasks, stop_signals, api_servers, watchdog_timeout, socket_paths })
+}
+
+fn bind_listeners(
+    addresses: ListenAddresses<'_>,
+    runtimes: &Runtimes,
+    sockets: &mut SocketStore,
+) -> anyhow::Result<(Vec<Listener>, Vec<ApiAddress>)> {
+    // The usual soft limit of 1,024 descriptors is below the API's bound on connections.
+    let descriptor_limit = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit, maximum: descriptor_limit });
+    runtimes
+        .lookups
+        .block_on(async { addresses.api_addr.iter().map(|address| Listener::bind(address, sockets)).collect() })
+}
+
+/// Returns the Unix sockets that do not outlive the process.
+fn list_transient_paths(addresses: ListenAddresses<'_>, sockets: &SocketStore) -> Vec<PathBuf> {
+    let paths = addresses.api_addr.iter().filter_map(|address| match address {
         ApiListenAddress::Unix(path) if !sockets.are_sockets_retained() => Some(path.clone()),
         _ => None,
     });
-    let (socket_paths, watchdog_timeout) = (socket_paths.collect(), settings.watchdog_timeout);
-    Ok(Supervisor { agent, api, tasks, stop_signals, api_servers, watchdog_timeout, socket_paths })
+    paths.collect()
 }
 
 /// Prints a new cluster key to standard output.

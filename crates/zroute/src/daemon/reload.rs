@@ -10,18 +10,19 @@ use tokio::time::timeout;
 use zroute_transport::ClusterKeys;
 
 use crate::agent::Agent;
-use crate::api::ApiState;
-use crate::config::{TokenScope, check_distinct_tokens, read_token_file};
+use crate::api::{ApiState, LookupState};
+use crate::config::{TokenScope, check_distinct_tokens, read_server_tls_config, read_token_file, read_tokens};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Reloads the key and token files periodically and on SIGHUP. A file that is invalid leaves the loaded secret in use.
+/// Reloads the key, token and certificate files periodically and on SIGHUP. A file that is invalid leaves the loaded secret in use.
 ///
 /// Reading the content, unlike file events, also covers a replaced symbolic link and a network file system.
 pub(super) async fn reload_secrets(
     api: Arc<ApiState>,
     (key_path, mut loaded_keys): (PathBuf, ClusterKeys),
     token_files: Vec<(TokenScope, PathBuf)>,
+    tls_path: Option<PathBuf>,
     mut hangup: Signal,
 ) -> anyhow::Result<()> {
     let agent = &api.agent;
@@ -35,7 +36,13 @@ pub(super) async fn reload_secrets(
             loaded_keys = keys.clone();
             let _ = agent.protocol.send_command(|driver| driver.set_keys(keys)).await;
         }
-        let loaded_tokens = api.access.get_tokens();
+        if let Some(path) = tls_path.clone()
+            && let Some(config) =
+                check_reload(agent, "api-tls-file", spawn_blocking(move || read_server_tls_config(&path)).await?)
+        {
+            api.lookups.access.set_tls_config(config);
+        }
+        let loaded_tokens = api.lookups.access.get_tokens();
         let mut tokens = loaded_tokens.clone();
         for (scope, path) in token_files.clone() {
             let token = spawn_blocking(move || read_token_file(&path)).await?;
@@ -45,7 +52,26 @@ pub(super) async fn reload_secrets(
             for (scope, _) in tokens.iter().filter(|&(scope, token)| loaded_tokens.get(scope) != Some(token)) {
                 tracing::info!(setting = scope.get_setting_name(), "loaded a new API token");
             }
-            api.access.set_tokens(tokens);
+            api.lookups.access.set_tokens(tokens);
+        }
+    }
+}
+
+/// Like [`reload_secrets`], for the token of a follower's own API.
+pub(super) async fn reload_follower_token(
+    lookups: Arc<LookupState>,
+    token_files: Vec<(TokenScope, PathBuf)>,
+    mut hangup: Signal,
+) -> anyhow::Result<()> {
+    loop {
+        let _ = timeout(RELOAD_INTERVAL, hangup.recv()).await;
+        let token_files = token_files.clone();
+        match spawn_blocking(move || read_tokens(&token_files)).await? {
+            Ok(tokens) => lookups.access.set_tokens(tokens),
+            Err(error) => {
+                lookups.metrics.reload_errors.increment();
+                tracing::warn!("{error:#}; the previous content stays in use");
+            }
         }
     }
 }

@@ -2,8 +2,6 @@
 
 use tokio::runtime::{Builder, Runtime};
 
-use crate::config::Settings;
-
 /// Threads that parse and encode large bodies. They exist only while they have work.
 const MAX_API_POOL_THREADS: usize = 8;
 const MAX_FILE_POOL_THREADS: usize = 16;
@@ -17,10 +15,10 @@ pub(super) struct Runtimes {
 }
 
 impl Runtimes {
-    pub(super) fn create(settings: &Settings) -> std::io::Result<Self> {
+    pub(super) fn create(api_thread_count: u16) -> std::io::Result<Self> {
         let build_api_runtime = |thread_name, on_thread_start: fn()| {
             Builder::new_multi_thread()
-                .worker_threads(settings.api_threads.into())
+                .worker_threads(api_thread_count.into())
                 .thread_name(thread_name)
                 .on_thread_start(on_thread_start)
                 .max_blocking_threads(MAX_API_POOL_THREADS)

@@ -8,6 +8,7 @@ mod connections;
 mod diagnostics;
 mod fair_share;
 mod faulty_peer;
+mod followers;
 mod harness;
 mod health;
 mod history;
