@@ -48,7 +48,7 @@ pub(crate) use self::data_directory::{DataDirectory, lock_file};
 pub(crate) use self::driver::Driver;
 pub(crate) use self::expected_writes::ExpectedWrite;
 pub(crate) use self::feed::{FeedItem, FeedReceiver, Freshness, MAX_QUEUED_CHANGE_BYTES, Subscription, TableFreshness};
-pub(crate) use self::followers::FollowerQueue;
+pub(crate) use self::followers::{FollowerId, FollowerQueue};
 pub(crate) use self::frontends::{FrontendSockets, Frontends};
 pub(crate) use self::handle::{ProtocolHandle, ProtocolStopped};
 pub(crate) use self::history::{HistorySnapshot, OwnSnapshot};

@@ -75,6 +75,7 @@ pub(crate) struct ApiState {
     /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
     revert_lock: RwLock<()>,
     follower_permits: Arc<Semaphore>,
+    fetch_pacer: followers::FetchPacer,
     sample_permits: Semaphore,
     history_permits: Arc<Semaphore>,
     /// The protocol runs one survey at a time.
@@ -96,6 +97,7 @@ impl ApiState {
             submission_lock: Arc::default(),
             revert_lock: RwLock::default(),
             follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),
+            fetch_pacer: Default::default(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
             history_permits: Semaphore::new(history::MAX_CONCURRENT_READS).into(),
             survey_lock: Mutex::new(()),
@@ -168,7 +170,6 @@ fn register_endpoints(router: OpenApiRouter<RouterState>) -> OpenApiRouter<Route
         .routes(routes!(routes::get_routes))
         .routes(routes!(hosts::resolve_host))
         .routes(routes!(watch::watch_changes))
-        .routes(routes!(followers::upgrade_follower))
         .routes(routes!(watch::top::get_top))
         .routes(routes!(instances::search_apps))
         .routes(routes!(instances::list_prometheus_targets))
@@ -212,6 +213,7 @@ fn check_declared_parameters<S: Clone + Send + Sync + 'static>(router: OpenApiRo
 
 fn create_router(api: Arc<ApiState>) -> Router {
     check_declared_parameters(register_endpoints(OpenApiRouter::default()))
+        .route(crate::follow::wire::PATH, axum::routing::get(followers::upgrade_follower))
         .merge(crate::status_page::create_router())
         .fallback(async |uri: Uri| {
             ApiError::new(

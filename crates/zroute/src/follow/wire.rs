@@ -74,6 +74,8 @@ pub(crate) enum Message<'a> {
     },
     /// The earlier frames describe a table that was fresh at this time on the follower's clock, or later.
     Pong(Duration),
+    /// The upstream runs, and the next fetch waits for those of other followers.
+    Keepalive,
 }
 
 /// All of an owner's state but its rows.

@@ -23,7 +23,7 @@ pub(super) enum Item {
     /// A new follower and its first frame.
     Join(QueueSender, Vec<u8>),
     Broadcast(Vec<u8>),
-    Answer(FollowerId, Vec<u8>, OwnedSemaphorePermit),
+    Answer(FollowerId, Vec<u8>, Option<OwnedSemaphorePermit>),
 }
 
 /// Frames that count toward a follower's bounds until they are dropped.
@@ -88,7 +88,7 @@ impl FanOut {
             Item::Answer(id, frame, permit) => {
                 let Some(follower) = self.followers.get_mut(&id) else { return };
                 let start = std::mem::replace(&mut follower.skipped_length, self.unflushed.len());
-                if !follower.push_chunk([&self.unflushed[start..], &frame].concat().into(), Some(permit)) {
+                if !follower.push_chunk([&self.unflushed[start..], &frame].concat().into(), permit) {
                     self.followers.remove(&id);
                 }
             }
@@ -146,8 +146,7 @@ mod tests {
         let mut first = join(&mut fan_out);
         fan_out.handle_item(Item::Broadcast(b"a ".to_vec()));
         let mut second = join(&mut fan_out);
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        fan_out.handle_item(Item::Answer(first.id, b"answer ".to_vec(), permit));
+        fan_out.handle_item(Item::Answer(first.id, b"answer ".to_vec(), None));
         fan_out.handle_item(Item::Broadcast(b"b".to_vec()));
         fan_out.flush();
         assert_eq!([take_text(&mut first), take_text(&mut second)], [&b"hello a answer b"[..], b"hello b"]);

@@ -188,7 +188,13 @@ impl Driver {
             }
             Request::Fetch(owner, known_rows) => encode_page(&self.node, *owner, known_rows),
         };
-        let _ = publisher.items.send(Item::Answer(id, frame, permit));
+        let _ = publisher.items.send(Item::Answer(id, frame, Some(permit)));
+    }
+
+    pub(crate) fn send_keepalive(&mut self, id: FollowerId) {
+        if let Some(publisher) = &self.followers {
+            let _ = publisher.items.send(Item::Answer(id, encode_frame(&Message::Keepalive), None));
+        }
     }
 
     fn is_serving_followers(&self) -> bool {

@@ -178,6 +178,7 @@ impl Replica {
             Message::Page { owner, rows } => self.handle_page(owner, rows)?,
             Message::LastPage { head, rows, row_dots } => self.handle_last_page(now, head, rows, &row_dots)?,
             Message::Pong(time) => self.handle_pong(now, time.min(now))?,
+            Message::Keepalive => {}
         }
         self.table.set_rows_missing(
             self.are_upstream_rows_missing
