@@ -53,6 +53,8 @@ voided_transactions: "Reports by peers that they quarantined this node's version
     standby_subscriptions: "Subscriptions over a standby link to another region",
     congestion_reports: "Reports by neighbors that a link is congested",
     shed_owners: "Times that a congested link left an owner's transactions to sync",
+    overruns: "Times that this node could not read its input in time, and asked for no transactions",
+    supplier_probes: "Probes of a parent or hub whose next packet was overdue",
     parent_failovers: "Subscriptions to a backup uplink",
     assembled_transactions: "Transactions that were received in parts",
     dropped_bulk_transactions: "Transactions and parts that did not fit in a slow neighbor's queue",

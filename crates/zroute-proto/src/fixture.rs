@@ -230,7 +230,8 @@ impl Fixture {
             needs_redundancy: false,
             lacks_members,
             needs_whole_rows: false,
-            load: Default::default(),
+            lateness: Default::default(),
+            baseline: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
         let (peer, confirmed_at) =

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::datagram::{Congestion, Datagram, Hello, Load, Padding, StandbyHello, split_items};
+pub use self::datagram::{Congestion, Datagram, Hello, Lateness, Padding, StandbyHello, split_items};
 pub(crate) use self::extension::decode_item_origin;
 pub use self::extension::{FIRST_UNKNOWN_KIND, UnknownFields};
 pub use self::fetch::{FetchReply, FetchRequest};

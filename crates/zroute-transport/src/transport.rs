@@ -28,6 +28,8 @@ use crate::waker::Waker;
 const MAX_RECEIVE_CALLS: usize = 32;
 const MAX_RECEIVE_BYTES: u64 = 512 << 10;
 const MAX_RECEIVE_HANDSHAKES: usize = 8;
+/// A thread that is starved of CPU reads less at a time, so that the caller's timers run in between.
+const MAX_RECEIVE_TIME: Duration = Duration::from_millis(300);
 
 /// Why a transport could not start.
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +52,7 @@ pub struct Transport {
     quic_datagram_slots: SlotQueue,
     /// Whether a channel's queue has drained since `poll` last returned.
     has_drained_channel: bool,
+    has_unread_input: bool,
     input_batching: InputBatching,
     receive_buffers: ReceiveBuffers,
     /// The bound or else the advertised IP address, if the host had it at the start.
@@ -83,6 +86,7 @@ impl Transport {
             noise_datagrams: DatagramQueue::default(),
             quic_datagram_slots: SlotQueue::default(),
             has_drained_channel: false,
+            has_unread_input: false,
             receive_buffers: ReceiveBuffers::new(),
             required_ip: is_local_ip(required_ip).then_some(required_ip),
             waker,
@@ -173,6 +177,7 @@ impl Transport {
                 has_event = true;
                 handler(event);
             };
+            self.has_unread_input = false;
             let packet_count = if readiness.is_readable { self.receive(&mut handle_event)? } else { 0 };
             now = Instant::now();
             let has_quic_packet = self.endpoint.delivery_queue.len() + self.endpoint.transmit_queue.len() > 0;
@@ -186,6 +191,11 @@ impl Transport {
         }
     }
 
+    /// Returns whether the last [`Self::poll`] has left packets in the socket.
+    pub fn has_unread_input(&self) -> bool {
+        self.has_unread_input
+    }
+
     /// Returns the number of packets read.
     fn receive(&mut self, handler: &mut impl FnMut(TransportEvent<'_>)) -> io::Result<u64> {
         let endpoint = &mut self.endpoint;
@@ -193,14 +203,17 @@ impl Transport {
         let byte_limit = endpoint.egress.statistics.received_bytes + MAX_RECEIVE_BYTES;
         let handshake_limit = endpoint.connections.totals.incoming_handshake_count + MAX_RECEIVE_HANDSHAKES;
         let sockets: SmallVec<[_; 1]> = endpoint.egress.iter_sockets().cloned().collect();
+        let mut deadline = None;
         for _ in 0..MAX_RECEIVE_CALLS {
             let mut has_more = false;
             for socket in &sockets {
                 has_more |= self.receive_buffers.receive(socket, |batch| endpoint.handle_batch(batch, handler))?;
             }
+            self.has_unread_input = has_more;
             if !has_more
                 || endpoint.egress.statistics.received_bytes >= byte_limit
                 || endpoint.connections.totals.incoming_handshake_count >= handshake_limit
+                || Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + MAX_RECEIVE_TIME)
             {
                 break;
             }

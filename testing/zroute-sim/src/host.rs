@@ -284,6 +284,9 @@ impl Host {
                 Input::ChannelDrained => {}
             }
         }
+        if !process.inputs.is_empty() {
+            node.record_unread_input();
+        }
         if let Some(result) = self.disk.poll_result(now) {
             node.handle_log_result(clock, result);
         }

@@ -241,7 +241,7 @@ impl FailureDetector {
         packet: &HeartbeatPacket<'_>,
     ) {
         let is_from_parent = match links.get(connection) {
-            Some(link) => link.subscription.is_some(),
+            Some(link) => link.replay_from.is_some(),
             None if links.get_standby().contains(connection) => links.get_standby().is_provider(connection),
             None => return,
         };

@@ -3,90 +3,81 @@
 //! Hellos, heartbeats and reports of congestion wait in one socket buffer with the data. Rate control needs those reports,
 //! so it cannot drain a buffer that holds seconds of work. Discarding old data does, and leaves it to sync.
 //!
-//! The node's links then keep working although it forwards little, so its hellos report the backlog.
+//! Reading a packet has a cost too. So a node that discards even stops is overrun, and its neighbors then send it no transactions.
 
 use std::time::Duration;
 
-use super::LinkSet;
 use super::congestion::RECOVERY_TIME;
-use super::connection::{Direction, Link};
+use super::lateness::MAX_LATENESS;
 use crate::durations::{FLOOD_GRACE, PROBE_TIMEOUT};
-use crate::environment::Environment;
-use crate::timers::{Time, Timer, millis};
-use crate::wire::Load;
+use crate::timers::{Time, millis};
 
-/// A step that reads this many `Data` datagrams has found a backlog in the socket. Drivers read up to 256 packets or more.
+/// A step that reads this many `Data` datagrams has found a backlog in the socket, also if it leaves none.
 const BACKLOG_DATAGRAM_COUNT: usize = 64;
 /// A backlog that lasts this long is not the result of one pause.
 const OVERLOAD_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
 /// Stops and notices are processed up to this delay, which a heartbeat can meet on each hop.
 const MAX_URGENT_DELAY: Duration = millis(1000);
-/// A backlog is reported after this time, or up to twice that with long steps. The children's new path then still
-/// replays every item that waits in it, since a replay covers one second.
-const REPORT_TIME: Duration = millis(400);
+/// An overrun outlasts its backlog by the first time, and by up to the second while the node keeps being late.
+const MIN_OVERRUN_TIME: Duration = RECOVERY_TIME;
+const MAX_OVERRUN_TIME: Duration = millis(20_000);
 
 #[derive(Debug, Default)]
 pub(super) struct InputBacklog {
     /// The `Data` datagrams of the current step.
     datagram_count: usize,
-    step_ended_at: Time,
-    /// The duration of the consecutive steps with a backlog, without stalls.
+    has_unread_input: bool,
+    /// The time of the last datagram or end of a step.
+    updated_at: Time,
+    /// The duration of the current step and of the consecutive ones with a backlog before it, without long stalls.
     duration: Duration,
-    /// A report outlasts its backlog until the neighbors have restored the rates that they lowered for it.
-    reported_until: Time,
+    /// The longest wait of a `Data` datagram in the current step.
+    queue_delay: Duration,
+    /// During an overrun, the end of its last step with a backlog.
+    overrun_at: Option<Time>,
 }
 
 impl InputBacklog {
-    pub(super) fn finish_step(&mut self, now: Time) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.step_ended_at, now)).min(PROBE_TIMEOUT);
-        let has_backlog = std::mem::take(&mut self.datagram_count) >= BACKLOG_DATAGRAM_COUNT;
-        self.duration = if has_backlog { self.duration + elapsed } else { Duration::ZERO };
-        if self.duration >= REPORT_TIME {
-            self.reported_until = now + RECOVERY_TIME;
-        }
+    fn advance_duration(&mut self, now: Time) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        self.duration += elapsed.min(PROBE_TIMEOUT);
     }
 
-    /// Counts a `Data` datagram that has waited in queues for `queue_delay`. Returns whether to process its items.
-    pub(super) fn admit_datagram(&mut self, queue_delay: Duration, is_urgent: bool) -> bool {
+    pub(super) fn record_unread_input(&mut self) {
+        self.has_unread_input = true;
+    }
+
+    /// Returns for how long the step's input has waited in the socket. `own_lateness` is this node's recent peak.
+    pub(super) fn finish_step(&mut self, now: Time, own_lateness: Duration) -> Duration {
+        self.advance_duration(now);
+        let queue_delay = std::mem::take(&mut self.queue_delay);
+        let is_large_step = std::mem::take(&mut self.datagram_count) >= BACKLOG_DATAGRAM_COUNT;
+        let has_backlog = std::mem::take(&mut self.has_unread_input) || is_large_step;
+        if !has_backlog {
+            self.duration = Duration::ZERO;
+        }
+        let discards_stops = self.duration >= OVERLOAD_TIME && queue_delay > MAX_URGENT_DELAY;
+        if discards_stops || (has_backlog && self.is_overrun()) {
+            self.overrun_at = Some(now);
+        }
+        let overrun_time = if own_lateness > 2 * MAX_LATENESS { MAX_OVERRUN_TIME } else { MIN_OVERRUN_TIME };
+        self.overrun_at.take_if(|overrun_at| now >= *overrun_at + overrun_time);
+        // Without a backlog, a datagram's delay is that of its sender or path.
+        queue_delay.min(self.duration)
+    }
+
+    pub(super) fn is_overrun(&self) -> bool {
+        self.overrun_at.is_some()
+    }
+
+    /// Returns whether to process the items of a `Data` datagram that has waited in queues for `queue_delay`.
+    pub(super) fn admit_data(&mut self, now: Time, queue_delay: Duration, is_urgent: bool) -> bool {
+        self.advance_duration(now);
         self.datagram_count += 1;
-        self.duration < OVERLOAD_TIME || queue_delay <= if is_urgent { MAX_URGENT_DELAY } else { FLOOD_GRACE }
-    }
-}
-
-impl Link {
-    pub(crate) fn is_starved(&self) -> bool {
-        self.peer.is_some_and(|peer| peer.load == Load::Starved)
-    }
-}
-
-impl LinkSet {
-    pub(crate) fn has_backlog(&self) -> bool {
-        self.load != Load::Normal
-    }
-
-    /// Ends a step, and announces any change of this node's load.
-    pub(super) fn update_load(&mut self, env: &mut Environment) {
-        self.backlog.finish_step(env.now);
-        let load = if env.now < self.backlog.reported_until { self.classify_backlog() } else { Load::Normal };
-        if std::mem::replace(&mut self.load, load) != load {
-            self.links.values_mut().for_each(|link| _ = link.request_hello(Duration::ZERO));
-            env.timers.schedule(Timer::Links, env.now);
-        }
-    }
-
-    /// Compares this node with its neighbors in other regions, or else with its uplinks, or else with the other hub.
-    fn classify_backlog(&self) -> Load {
-        let peers = self.links.values().filter(|link| link.is_working).filter_map(|link| link.peer);
-        let count_peers = |direction| {
-            let peers = peers.clone().filter(|peer| peer.direction == direction);
-            (peers.clone().filter(|peer| peer.load == Load::Normal).count(), peers.count())
-        };
-        let is_starved = match [Direction::Across, Direction::Up].map(count_peers).iter().find(|(_, count)| *count > 0)
-        {
-            Some((normal_count, count)) => 2 * normal_count >= *count,
-            None => peers.min_by_key(|peer| peer.id).is_some_and(|hub| hub.load == Load::Normal),
-        };
-        if is_starved { Load::Starved } else { Load::Overloaded }
+        self.queue_delay = self.queue_delay.max(queue_delay);
+        let max_delay = if is_urgent { MAX_URGENT_DELAY } else { FLOOD_GRACE };
+        // A link that has opened during the backlog takes that for the delay of its path.
+        self.duration < OVERLOAD_TIME || (queue_delay <= max_delay && !self.is_overrun())
     }
 }
 
@@ -94,13 +85,13 @@ impl LinkSet {
 mod tests {
     use super::*;
 
-    /// Runs one step for each pair of a duration in milliseconds and a number of datagrams.
-    fn run_steps(steps: &[(u64, usize)]) -> InputBacklog {
-        let (mut backlog, mut now) = (InputBacklog::default(), Time::ZERO);
+    /// Runs one step for each pair of a duration in milliseconds and a number of datagrams, which have waited for `delay`.
+    fn run_steps(steps: &[(u64, usize)], delay: Duration) -> InputBacklog {
+        let mut backlog = InputBacklog::default();
         for &(duration_ms, datagram_count) in steps {
-            (0..datagram_count).for_each(|_| _ = backlog.admit_datagram(Duration::ZERO, false));
-            now += millis(duration_ms);
-            backlog.finish_step(now);
+            let now = backlog.updated_at;
+            (0..datagram_count).for_each(|_| _ = backlog.admit_data(now, delay, false));
+            backlog.finish_step(now + millis(duration_ms), Duration::ZERO);
         }
         backlog
     }
@@ -108,15 +99,39 @@ mod tests {
     #[test]
     fn pauses_and_slow_paths_discard_nothing() {
         for steps in [&[(5, 256), (4000, 256), (200, 256), (200, 256)], &[(700, 256), (700, 256), (700, 256), (5, 3)]] {
-            assert!(run_steps(steps).admit_datagram(millis(8000), false), "{steps:?}");
+            let mut backlog = run_steps(steps, Duration::ZERO);
+            assert!(backlog.admit_data(backlog.updated_at, millis(8000), false), "{steps:?}");
         }
     }
 
     #[test]
     fn lasting_backlog_discards_ordinary_items_before_stops() {
-        let mut backlog = run_steps(&[(300, 256); 7]);
+        let mut backlog = run_steps(&[(300, 256); 7], Duration::ZERO);
         for (delay_ms, expected) in [(100, [true, true]), (1000, [false, true]), (2000, [false, false])] {
-            assert_eq!([false, true].map(|is_urgent| backlog.admit_datagram(millis(delay_ms), is_urgent)), expected);
+            let admit = |is_urgent| backlog.admit_data(millis(2100), millis(delay_ms), is_urgent);
+            assert_eq!([false, true].map(admit), expected);
+        }
+    }
+
+    #[test]
+    fn stalls_within_one_step_end_its_processing() {
+        let mut backlog = InputBacklog::default();
+        let admit = |time_ms| backlog.admit_data(millis(time_ms), millis(time_ms), true);
+        assert_eq!([400, 800, 1200, 1600].map(admit), [true, true, true, false]);
+        backlog.record_unread_input();
+        backlog.finish_step(millis(1600), millis(1600));
+        assert!(backlog.is_overrun());
+    }
+
+    #[test]
+    fn overrun_lasts_longer_while_the_node_is_late() {
+        for (lateness_ms, expected) in [(0, MIN_OVERRUN_TIME), (400, MAX_OVERRUN_TIME)] {
+            let mut backlog = run_steps(&[(700, 256); 2], millis(2000));
+            let end = (1..100).map(|step| millis(500 * step)).find(|elapsed| {
+                backlog.finish_step(millis(1400) + *elapsed, millis(lateness_ms));
+                !backlog.is_overrun()
+            });
+            assert_eq!(end, Some(expected));
         }
     }
 }

@@ -4,16 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::fragments::Reassembly;
+use super::lateness::NeighborLateness;
 use super::messages::LinkBudgets;
 use super::padding::PaddingState;
-use super::parents::OverdueTimeout;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use crate::data::label::NodeId;
 use crate::durations::SILENCE_TIMEOUT;
 use crate::network::ConnectionId;
 use crate::timers::{Time, millis};
-use crate::wire::Load;
 
 /// A round trip above this is a fault of the path or of the neighbor. The longest one between regions is a third of it.
 pub(crate) const SLOW_RTT: Duration = millis(1000);
@@ -63,16 +62,6 @@ pub(crate) struct Peer {
     pub needs_link: bool,
     pub needs_redundancy: bool,
     pub lacks_members: bool,
-    pub load: Load,
-}
-
-/// This node's request for all of an uplink's items.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Subscription {
-    /// Items from this time on are needed.
-    pub replay_from: Time,
-    /// The subscription is kept at least this long, so that an unsteady parent does not cause a replay each time.
-    pub keep_until: Time,
 }
 
 /// The minimum of the recent round-trip times, which excludes queueing.
@@ -122,14 +111,17 @@ pub(crate) struct Link {
     pub(super) flush_delay: Duration,
     pub(super) receiver: LiveReceiver,
     pub(super) reassembly: Reassembly,
-    pub subscription: Option<Subscription>,
+    /// This node has subscribed to the uplink's items from this time on.
+    pub replay_from: Option<Time>,
     /// This is the one uplink from which the node receives the bulk class.
     pub is_bulk_parent: bool,
     /// Last datagram of any kind.
     pub last_heard_at: Time,
-    /// When the datagram that must follow the last `Data` or subscription is overdue.
-    pub(super) overdue_at: Option<Time>,
-    pub(super) overdue_timeout: OverdueTimeout,
+    pub(super) lateness: NeighborLateness,
+    /// The usual lateness of hubs, as the neighbor reports it.
+    pub(super) baseline: Duration,
+    /// The neighbor is probed when its next packet is overdue.
+    pub(super) is_watched: bool,
     pub role: CrossRole,
     pub rtt: RttFilter,
     pub opened_at: Time,
@@ -159,11 +151,12 @@ impl Link {
             flush_delay: Duration::ZERO,
             receiver: LiveReceiver::default(),
             reassembly: Reassembly::default(),
-            subscription: None,
+            replay_from: None,
             is_bulk_parent: false,
             last_heard_at: now,
-            overdue_at: None,
-            overdue_timeout: OverdueTimeout::default(),
+            lateness: NeighborLateness::default(),
+            baseline: Duration::ZERO,
+            is_watched: false,
             role: CrossRole::default(),
             rtt: RttFilter::default(),
             opened_at: now,

@@ -11,13 +11,11 @@ use super::LinkSet;
 use super::batches::{BatchedTransaction, OpenBatch, SealedBatch};
 use super::connection::{Direction, Link};
 use super::fragments::{FRAGMENT_KIND, Reassembly};
-use super::parents::OVERDUE_TIMEOUT;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use super::standby::StandbyLink;
 use crate::config::Tuning;
 use crate::data::label::NodeId;
-use crate::durations::{PROBE_TIMEOUT, assert_ascending};
 use crate::environment::Environment;
 use crate::limits::VERSION_LIMIT;
 use crate::network::{ConnectionId, Network};
@@ -26,7 +24,7 @@ use crate::state::Priority;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Congestion;
 
-/// Silence after which a tail follows data within a region. It is below the receiver's overdue timeout.
+/// Silence after which a tail follows data within a region.
 pub(super) const REGION_TAIL_DELAY: Duration = millis(36);
 /// The same across regions, where the pair's second link covers most loss.
 const CROSS_TAIL_DELAY: Duration = millis(100);
@@ -35,8 +33,6 @@ const LOSS_SAMPLE_WEIGHT: f32 = 1.0 / 512.0;
 /// Redundancy starts above the first share of lost datagrams and ends below the second. With two copies, a datagram
 /// counts as lost only if both are, so the second is about the square of a loss rate.
 const LOSSY_THRESHOLDS: (f32, f32) = (0.025, 0.000_05);
-
-const _: () = assert_ascending(&[REGION_TAIL_DELAY, OVERDUE_TIMEOUT, PROBE_TIMEOUT]);
 
 pub(crate) fn get_flush_timer(direction: Direction) -> Timer {
     match direction {
@@ -100,7 +96,6 @@ impl LinkSet {
         sequence: u64,
         sent_at_ms: u32,
         byte_count: usize,
-        is_hub: bool,
     ) -> bool {
         self.observe_data_end(env, connection, sequence);
         let input_rate = self.input_rate.observe_datagram(env.now, byte_count);
@@ -112,7 +107,9 @@ impl LinkSet {
         let Some(link) = self.links.get_mut(&connection) else {
             return self.standby.get_link_mut(connection).is_some_and(|link| link.receiver.accept(sequence));
         };
-        env.timers.schedule(Timer::Links, link.expect_next_datagram(env.now, is_hub));
+        link.last_heard_at = env.now;
+        link.lateness.observe_data(env.now);
+        env.timers.schedule(Timer::Links, link.get_probe_time(self.lateness.get_slack()));
         let is_new = link.receiver.accept(sequence);
         if is_new && link.get_direction() == Some(Direction::Across) {
             self.record_loss_sample(0.0);
@@ -130,7 +127,7 @@ impl LinkSet {
     ) -> bool {
         let queue_delay =
             self.get_stream(connection).map(|stream| stream.receiver.get_queue_delay(env.now, sent_at_ms));
-        let is_admitted = self.backlog.admit_datagram(queue_delay.unwrap_or_default(), is_urgent);
+        let is_admitted = self.backlog.admit_data(env.now, queue_delay.unwrap_or_default(), is_urgent);
         if !is_admitted && let Some(stream) = self.get_stream(connection) {
             stream.receiver.has_lost_data = true;
         }
@@ -154,7 +151,8 @@ impl LinkSet {
     pub(crate) fn handle_tail(&mut self, env: &mut Environment, connection: ConnectionId, next_sequence: u64) {
         self.observe_data_end(env, connection, next_sequence);
         if let Some(link) = self.links.get_mut(&connection) {
-            (link.last_heard_at, link.overdue_at) = (env.now, None);
+            link.last_heard_at = env.now;
+            link.lateness.observe_tail(env.now);
         }
     }
 
@@ -262,6 +260,7 @@ impl LinkSet {
         for (&connection, link) in &mut self.links {
             if let Some(direction) = link.get_direction()
                 && is_target(connection, link)
+                && link.lateness.accepts_item(priority)
             {
                 link.sender.push_item(item, priority);
                 on_queued(direction, link.sender.is_queue_full());
@@ -278,13 +277,17 @@ impl LinkSet {
         transaction: BatchedTransaction<'_>,
         source: Option<ConnectionId>,
         mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
-        on_queued: impl FnMut(Direction, bool),
+        mut on_queued: impl FnMut(Direction, bool),
     ) {
-        for (&connection, link) in &self.links {
-            if let Some(direction) = link.get_direction()
-                && is_target(connection, link)
-            {
+        let slack = self.lateness.get_peak();
+        for (&connection, link) in &mut self.links {
+            let Some(direction) = link.get_direction().filter(|_| is_target(connection, link)) else { continue };
+            if !link.lateness.is_reported_late(slack) {
                 self.batches.add_target(connection, direction, link.flush_delay);
+            } else if source != Some(connection) && !link.lateness.is_overrun() {
+                // A late neighbor gets larger batches than the others.
+                link.sender.push_transaction(transaction);
+                on_queued(direction, false);
             }
         }
         self.batches.push_transaction(now, transaction, source, on_queued);
@@ -297,6 +300,10 @@ impl LinkSet {
         connection: ConnectionId,
         items: impl Iterator<Item = (Bytes, Priority)>,
     ) {
+        // A replay is much work in one step, and this node's recent items are incomplete.
+        if self.is_overrun() {
+            return;
+        }
         self.inherit_rate_limit(env.now, connection);
         if let Some(link) = self.standby.get_link_mut(connection) {
             items.for_each(|(item, priority)| link.sender.push_item(&item, priority));
@@ -345,6 +352,12 @@ impl LinkSet {
             let batches = self.seal_due_batches(env, direction);
             let links = self.links.iter_mut().filter(|(_, link)| link.get_direction() == Some(direction));
             for (&connection, link) in rotate_links(env.now, links) {
+                if !batches.iter().any(|batch| batch.has_target(connection))
+                    && let Some(due_at) = link.lateness.defer_flush(env.now, self.lateness.get_peak(), &link.sender)
+                {
+                    env.timers.schedule(get_flush_timer(direction), due_at);
+                    continue;
+                }
                 let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
                 // Repair goes first, since the burst that follows may fill the neighbor's socket buffer again.
                 link.receiver.run_timers(env.now, link.rtt.get(), &mut send);
@@ -357,7 +370,7 @@ impl LinkSet {
             }
         }
         if env.timers.take_due(Timer::Standby, env.now) {
-            env.timers.schedule(Timer::Standby, self.standby.advance(env.now, network));
+            env.timers.schedule(Timer::Standby, self.standby.advance(env.now, &self.lateness, network));
         }
         network.flush();
     }

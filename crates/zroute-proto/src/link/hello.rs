@@ -43,9 +43,7 @@ impl LinkSet {
             echo_us: recent_hello.map(|(sent_at_us, at)| sent_at_us.saturating_add(since(at).as_micros() as u64)),
             root: self.root,
             next_sequence: link.sender.get_transmitted_end(),
-            subscription_ms: link
-                .subscription
-                .map(|subscription| since(subscription.replay_from).as_millis().min(10_000) as u32),
+            subscription_ms: link.replay_from.map(|time| since(time).as_millis().min(10_000) as u32),
             needs_bulk: link.is_bulk_parent,
             is_forwarding: link.peer.is_some_and(|peer| peer.is_subscribed),
             is_joined,
@@ -56,7 +54,8 @@ impl LinkSet {
                 && self.needs_redundancy(link.role.is_sole),
             lacks_members: self.lacks_members,
             needs_whole_rows: self.needs_whole_rows,
-            load: self.load,
+            lateness: self.lateness.create_report(),
+            baseline: self.lateness.get_baseline(),
             padding,
         })
         .encode()
@@ -100,14 +99,18 @@ impl LinkSet {
             needs_link: hello.needs_link,
             needs_redundancy: hello.needs_redundancy,
             lacks_members: hello.lacks_members,
-            load: hello.load,
         };
         let previous = link.peer.replace(peer);
         link.sender.set_whole_rows(hello.needs_whole_rows);
         let arrived_at = clock.estimate_arrival(now, hello.sent_at_us, link.last_hello);
-        (link.last_hello, link.last_heard_at) = (Some((hello.sent_at_us, arrived_at)), now);
-        let is_subscription_confirmed = peer.is_forwarding && !previous.is_some_and(|peer| peer.is_forwarding);
-        link.overdue_at.take_if(|overdue_at| *overdue_at <= now || is_subscription_confirmed);
+        link.last_hello = Some((hello.sent_at_us, arrived_at));
+        let slack = self.lateness.get_slack();
+        let was_on_time = link.is_on_time(now, slack);
+        (link.last_heard_at, link.baseline) = (now, hello.baseline.to_duration());
+        link.lateness.observe_hello(now, hello.lateness);
+        if link.is_in_region() && !(was_on_time && link.is_on_time(now, slack)) {
+            env.timers.schedule(Timer::Links, now);
+        }
         let is_newly_subscribed = peer.is_subscribed && !previous.is_some_and(|peer| peer.is_subscribed);
         if previous.is_none() || is_newly_subscribed {
             link.request_hello(Duration::ZERO);
@@ -119,7 +122,8 @@ impl LinkSet {
             link.confirmed_at = Some(arrived_at);
         }
         let has_started_working = hello.echo_us.is_some() && !std::mem::replace(&mut link.is_working, true);
-        env.timers.schedule(Timer::Links, link.hello_due_at);
+        env.timers.schedule(Timer::Links, link.hello_due_at.min(link.get_probe_time(slack)));
+        self.update_baseline();
         self.observe_data_end(env, connection, hello.next_sequence);
         if let Some(subscription_ms) = hello.subscription_ms.filter(|_| is_newly_subscribed) {
             let replay_window = millis(subscription_ms.into());

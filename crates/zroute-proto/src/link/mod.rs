@@ -11,6 +11,7 @@ mod connection;
 mod datagrams;
 mod fragments;
 mod hello;
+mod lateness;
 mod messages;
 mod monitor;
 #[cfg(test)]
@@ -42,8 +43,10 @@ use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
 pub(crate) use self::connection::{Direction, Link, SLOW_RTT};
 pub(crate) use self::datagrams::get_flush_timer;
+use self::lateness::OwnLateness;
 pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
 use self::messages::OutgoingMessage;
+pub(crate) use self::parents::SupplyGap;
 use self::standby::StandbyLinks;
 use crate::data::label::NodeId;
 use crate::environment::Environment;
@@ -52,7 +55,7 @@ use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::stall_clock::StallClock;
 use crate::timers::{Time, Timer};
-use crate::wire::{Hello, Load};
+use crate::wire::Hello;
 
 /// More links than that do not close while one hello crosses the loopback interface.
 const MAX_CLOSED_NONCES: usize = 32;
@@ -114,8 +117,8 @@ pub(crate) struct LinkSet {
     needs_whole_rows: bool,
     /// Working uplinks, with those that deliver on time first, then in order of preference.
     uplinks: SmallVec<[ConnectionId; 4]>,
-    /// When a subscribed uplink was last heard.
-    parent_heard_at: Time,
+    /// When a subscribed uplink that reported no lateness was last heard.
+    supplied_at: Time,
     standby: StandbyLinks,
     batches: Batches,
     /// Moving average of the share of cross-region datagrams that were lost.
@@ -123,8 +126,7 @@ pub(crate) struct LinkSet {
     is_lossy: bool,
     input_rate: InputRate,
     backlog: InputBacklog,
-    /// What this node's hellos report of `backlog`.
-    load: Load,
+    lateness: OwnLateness,
     decoding_limiters: MemberLimiters,
     outbox: Vec<OutgoingMessage>,
     closing: Vec<ConnectionId>,
@@ -150,14 +152,14 @@ impl LinkSet {
             lacks_members: false,
             needs_whole_rows: true,
             uplinks: SmallVec::new(),
-            parent_heard_at: Time::ZERO,
+            supplied_at: Time::ZERO,
             standby: StandbyLinks::default(),
             batches: Batches::default(),
             cross_region_loss: 0.0,
             is_lossy: false,
             input_rate: InputRate::default(),
             backlog: InputBacklog::default(),
-            load: Load::Normal,
+            lateness: OwnLateness::new(),
             decoding_limiters: MemberLimiters::default(),
             outbox: Vec::new(),
             closing: Vec::new(),
@@ -295,10 +297,6 @@ impl LinkSet {
 
     pub(crate) fn get_uplinks(&self) -> &[ConnectionId] {
         &self.uplinks
-    }
-
-    pub(crate) fn get_parent_heard_time(&self) -> Time {
-        self.parent_heard_at
     }
 
     pub(crate) fn has_working_link(&self) -> bool {

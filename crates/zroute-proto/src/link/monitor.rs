@@ -12,17 +12,16 @@ use crate::environment::Environment;
 use crate::network::Network;
 use crate::stall_clock::StallClock;
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::wire::Load;
 
 const PROBE_INTERVAL: Duration = millis(100);
-/// Added to the round trip by which a sender retains datagrams, while either end has a backlog.
-const BACKLOG_DELAY: Duration = millis(200);
+/// The lateness of either end adds up to this to the round trip by which a sender retains datagrams.
+const MAX_REPAIR_DELAY: Duration = millis(200);
 
 impl Link {
     fn needs_reply(&self, now: Time) -> bool {
         let is_forwarding = self.peer.is_some_and(|peer| peer.is_forwarding);
         self.confirmed_at.is_none_or(|confirmed_at| now >= confirmed_at + PROBE_TIMEOUT)
-            || (self.subscription.is_some() && !is_forwarding)
+            || (self.replay_from.is_some() && !is_forwarding)
     }
 }
 
@@ -30,7 +29,7 @@ impl LinkSet {
     /// Returns whether any timer was due.
     pub(crate) fn run_timers(&mut self, env: &mut Environment, view: LocalView<'_>, network: &mut dyn Network) -> bool {
         let now = env.now;
-        self.update_load(env);
+        self.update_lateness(env);
         // A timer that fires slightly early, while the node is awake for a batch, saves a wake-up.
         let slack = env.config.tuning.get_max_tree_interval() + millis(2);
         if env.timers.take_due(Timer::Hello, now + slack) {
@@ -49,13 +48,14 @@ impl LinkSet {
         }
         self.lacks_members = view.lacks_members;
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
+        deadline = deadline.min(self.probe_suppliers(env, view.is_hub));
         env.timers.take_due(Timer::Links, now);
         let (mut hello_links, mut lossy_link) = (SmallVec::<[_; 8]>::new(), None);
         for (&connection, link) in rotate_links(now, self.links.iter_mut()) {
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
             // A request waits in the backlog of either end, and so does the report of congestion that would prolong repair.
-            let has_backlog = self.load != Load::Normal || link.peer.is_some_and(|peer| peer.load != Load::Normal);
-            let repair_rtt = link.rtt.get() + if has_backlog { BACKLOG_DELAY } else { Duration::ZERO };
+            let lateness = self.lateness.get_peak().max(link.lateness.get_lateness());
+            let repair_rtt = link.rtt.get() + lateness.min(MAX_REPAIR_DELAY);
             env.counters.retransmitted_datagrams += link.sender.run_timers(now, repair_rtt, &mut send) as u64;
             link.receiver.run_timers(now, link.rtt.get(), &mut send);
             if link.sender.poll_shed_announcement(now) {
@@ -74,20 +74,55 @@ impl LinkSet {
                 link.hello_sent_at = now;
                 link.hello_due_at = if link.needs_reply(now) { now + PROBE_INTERVAL } else { NEVER };
             }
-            deadline = deadline.min(link.overdue_at.filter(|overdue_at| *overdue_at > now).unwrap_or(NEVER));
             deadline =
                 deadline.min(link.hello_due_at).min(link.sender.get_deadline()).min(link.receiver.get_deadline());
         }
         for (connection, padding) in hello_links {
             let link = &self.links[&connection];
-            network.send_datagram(
-                connection,
-                &self.encode_hello(env, link, view.is_joined, link.needs_reply(now), padding),
-            );
+            let needs_reply = link.needs_reply(now) || link.lateness.is_probed();
+            network.send_datagram(connection, &self.encode_hello(env, link, view.is_joined, needs_reply, padding));
         }
         self.link_events.extend(lossy_link.map(LinkEvent::DataLost));
         env.timers.schedule(Timer::Links, deadline);
         true
+    }
+
+    pub(crate) fn record_unread_input(&mut self) {
+        self.backlog.record_unread_input();
+    }
+
+    /// Returns whether this node cannot read its input in time, so that its neighbors send it no transactions.
+    pub(super) fn is_overrun(&self) -> bool {
+        self.backlog.is_overrun()
+    }
+
+    /// Records when the driver is to call the node again.
+    pub(crate) fn set_wake_time(&mut self, wake_at: Time) {
+        self.lateness.set_wake_time(wake_at);
+    }
+
+    /// Ends a step, and announces a rise of this node's lateness.
+    fn update_lateness(&mut self, env: &mut Environment) {
+        let now = env.now;
+        let was_overrun = self.is_overrun();
+        let input_delay = self.backlog.finish_step(now, self.lateness.get_peak());
+        env.counters.overruns += u64::from(self.is_overrun() && !was_overrun);
+        if self.lateness.observe_step(now, input_delay, self.is_overrun()) {
+            self.links.values_mut().for_each(|link| _ = link.request_hello(Duration::ZERO));
+            env.timers.schedule(Timer::Links, now);
+        }
+    }
+
+    /// Sets the usual lateness of hubs: the lower median of the neighbors in other regions, or else what the parent reports.
+    pub(super) fn update_baseline(&mut self) {
+        let remote_links =
+            self.links.values().filter(|link| link.is_working && link.get_direction() == Some(Direction::Across));
+        let mut values = SmallVec::<[_; 128]>::from_iter(remote_links.map(|link| link.lateness.get_lateness()));
+        let baseline = match values.len().checked_sub(1) {
+            Some(last_index) => *values.select_nth_unstable(last_index / 2).1,
+            None => self.find_parent_link().map_or(Duration::ZERO, |parent| self[parent].baseline),
+        };
+        self.lateness.set_baseline(baseline);
     }
 
     /// Marks silent links, closes and withdraws expired ones, and returns the time of the next expiry.
@@ -125,7 +160,7 @@ impl LinkSet {
     }
 
     /// Makes the links within the region send a hello at once.
-    pub(super) fn announce_root(&mut self) {
+    pub(super) fn announce_in_region(&mut self) {
         for link in self.links.values_mut().filter(|link| link.get_direction() != Some(Direction::Across)) {
             link.request_hello(Duration::ZERO);
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::connection::{Direction, Link, Subscription};
-use super::datagrams::REGION_TAIL_DELAY;
+use super::connection::{Direction, Link};
+use super::lateness::Timeliness;
 use super::{LinkEvent, LinkSet};
 use crate::data::label::NodeId;
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT};
@@ -15,59 +15,63 @@ use crate::environment::Environment;
 use crate::network::ConnectionId;
 use crate::timers::{NEVER, Time, Timer, millis};
 
-/// Time after a `Data` datagram within which the next one, or a tail, must arrive.
-pub(super) const OVERDUE_TIMEOUT: Duration = millis(70);
-const MIN_SUBSCRIPTION_TIME: Duration = millis(1000);
+/// The uplink of a younger link may have just started, and still lack the items that it was asked to replay.
+const MIN_SUPPLIER_AGE: Duration = millis(1000);
 /// A new parent replays this much more than the old one's silence, for items that were in flight.
 pub(super) const REPLAY_MARGIN: Duration = millis(50);
 
-/// A parent that was late and then continued is busy, and so are its peers, whose second copy would add to the load.
-/// So the timeout grows with the recent gaps between its datagrams.
-#[derive(Debug, Default)]
-pub(super) struct OverdueTimeout {
-    /// The longest recent gap beyond the tail delay. It decays with [`Self::DECAY_TIME`].
-    peak_lateness: Duration,
-    /// Arrival of the last `Data`.
-    data_at: Time,
-}
-
-impl OverdueTimeout {
-    const DECAY_TIME: Duration = millis(2000);
-
-    /// Records a `Data` datagram, and returns the timeout for the next one. `is_promised` if the previous was one too.
-    fn observe_data(&mut self, now: Time, is_promised: bool) -> Duration {
-        let gap = now - std::mem::replace(&mut self.data_at, now);
-        self.peak_lateness -= self.peak_lateness.mul_f32(gap.div_duration_f32(Self::DECAY_TIME).min(0.99));
-        if is_promised && gap < PROBE_TIMEOUT {
-            self.peak_lateness = self.peak_lateness.max(gap.saturating_sub(REGION_TAIL_DELAY));
-        }
-        OVERDUE_TIMEOUT + 4 * self.peak_lateness
-    }
+/// A node's own region does not supply it on time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SupplyGap {
+    /// Items from this time on may be missing.
+    pub start: Time,
+    /// Nothing arrives at all, so even a late supplier would help.
+    pub is_total: bool,
 }
 
 impl Link {
-    /// Returns when the neighbor stops counting as on time.
-    fn get_late_time(&self) -> Time {
-        self.overdue_at.unwrap_or(NEVER).min(self.last_heard_at + PROBE_TIMEOUT)
+    /// Returns when the neighbor counts as silent, unless it is heard.
+    fn get_silence_time(&self, slack: Duration) -> Time {
+        self.lateness.get_reply_deadline(slack, self.rtt.get()).min(self.last_heard_at + PROBE_TIMEOUT)
     }
 
-    pub(crate) fn get_heard_time(&self) -> Time {
-        self.last_heard_at
+    fn get_timeliness(&self, now: Time, slack: Duration) -> Timeliness {
+        if now >= self.get_silence_time(slack) {
+            Timeliness::Silent
+        } else if self.lateness.is_reported_late(slack) {
+            Timeliness::Late
+        } else {
+            Timeliness::OnTime
+        }
     }
 
-    pub(crate) fn is_on_time(&self, now: Time) -> bool {
-        self.is_working && now < self.get_late_time()
+    pub(super) fn is_on_time(&self, now: Time, slack: Duration) -> bool {
+        self.is_working && self.get_timeliness(now, slack) == Timeliness::OnTime
     }
 
-    /// Records a `Data` datagram, which promises another datagram. Returns the deadline to watch, if any.
-    ///
-    /// A node watches its parent, and a hub the other hub too.
-    pub(super) fn expect_next_datagram(&mut self, now: Time, is_hub: bool) -> Time {
-        self.last_heard_at = now;
-        let is_watched = self.subscription.is_some() || (is_hub && self.is_in_region());
-        let is_promised = self.overdue_at.is_some();
-        self.overdue_at = is_watched.then(|| now + self.overdue_timeout.observe_data(now, is_promised));
-        self.overdue_at.unwrap_or(NEVER)
+    /// Returns the time up to which the neighbor has forwarded its input.
+    fn get_forwarded_time(&self) -> Time {
+        self.last_heard_at.saturating_sub(self.lateness.get_lateness())
+    }
+
+    /// A standing queue on the path delays packets as this node's own lateness does.
+    pub(super) fn get_probe_time(&self, slack: Duration) -> Time {
+        let slack = slack + self.receiver.get_standing_queue_delay();
+        if self.is_watched { self.lateness.get_probe_time(slack, self.replay_from.is_some()) } else { NEVER }
+    }
+
+    fn send_probe(&mut self, now: Time) {
+        if !self.lateness.is_probed() {
+            self.lateness.record_probe(now);
+            self.request_hello(Duration::ZERO);
+        }
+    }
+
+    /// Returns whether the neighbor has confirmed a subscription, and can have replayed all that it was asked to.
+    fn is_supplying(&self) -> bool {
+        self.replay_from.is_some()
+            && self.peer.is_some_and(|peer| peer.is_forwarding)
+            && self.last_heard_at >= self.opened_at + MIN_SUPPLIER_AGE
     }
 }
 
@@ -77,18 +81,66 @@ impl LinkSet {
         self.uplinks.first().copied().filter(|parent| self.is_link_working(*parent))
     }
 
-    /// Subscribes to the best uplink that is on time, and stays subscribed to better ones that are late.
+    pub(crate) fn is_on_time(&self, now: Time, link: &Link) -> bool {
+        link.is_on_time(now, self.lateness.get_slack())
+    }
+
+    /// Returns what this node lacks if it depends on the late neighbor on `link`.
+    pub(crate) fn get_neighbor_gap(&self, now: Time, link: &Link) -> SupplyGap {
+        let is_silent = !link.is_working || link.get_timeliness(now, self.lateness.get_slack()) == Timeliness::Silent;
+        SupplyGap { start: link.get_forwarded_time(), is_total: is_silent }
+    }
+
+    /// Returns what this node lacks if no uplink is on time.
+    pub(crate) fn get_uplink_gap(&self, now: Time) -> SupplyGap {
+        let is_total = self.find_parent_link().is_none_or(|parent| self.get_neighbor_gap(now, &self[parent]).is_total);
+        SupplyGap { start: self.get_supplied_time(), is_total }
+    }
+
+    /// Returns the time up to which the uplinks have supplied this node.
+    fn get_supplied_time(&self) -> Time {
+        let parents = self.uplinks.iter().filter_map(|connection| self.links.get(connection));
+        parents.filter(|link| link.is_supplying()).map(Link::get_forwarded_time).fold(self.supplied_at, Time::min)
+    }
+
+    pub(crate) fn observe_heartbeats(&mut self, env: &mut Environment, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection)
+            && link.lateness.observe_heartbeats(env.now)
+            && link.replay_from.is_some()
+        {
+            // The timer of the probe would otherwise wake an idle node.
+            env.timers.schedule(Timer::Links, env.now);
+        }
+    }
+
+    /// Probes the suppliers whose next packet is overdue: a node's parents, and for a hub the other hub too.
     ///
-    /// Returns the time at which the choice can next change without input.
-    pub(super) fn select_parents(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> Time {
-        let now = env.now;
-        let mut uplinks = SmallVec::<[_; 8]>::new();
+    /// Returns the next time at which one is probed or falls silent.
+    pub(super) fn probe_suppliers(&mut self, env: &mut Environment, is_hub: bool) -> Time {
+        let (now, slack, mut deadline) = (env.now, self.lateness.get_slack(), NEVER);
+        let neighbors = self.links.values().filter(|link| is_hub && link.is_in_region());
+        let other_hub = neighbors.filter_map(|link| Some(link.peer?.id)).min();
+        for link in self.links.values_mut() {
+            link.is_watched = link.replay_from.is_some() || link.peer.is_some_and(|peer| Some(peer.id) == other_hub);
+            if link.get_probe_time(slack) <= now {
+                link.send_probe(now);
+                env.counters.supplier_probes += 1;
+            }
+            if link.is_watched || link.lateness.is_probed() {
+                let silent_at = Some(link.get_silence_time(slack)).filter(|time| *time > now);
+                deadline = deadline.min(link.get_probe_time(slack)).min(silent_at.unwrap_or(NEVER));
+            }
+        }
+        deadline
+    }
+
+    /// Returns the working uplinks in order of preference, and updates the root.
+    fn rank_uplinks(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> SmallVec<[ConnectionId; 4]> {
+        let (now, slack, mut uplinks) = (env.now, self.lateness.get_slack(), SmallVec::<[_; 8]>::new());
         for (&connection, link) in &mut self.links {
-            // An uplink supplies nothing until it has confirmed the subscription.
-            let is_supplying = link.subscription.is_some() && link.peer.is_some_and(|peer| peer.is_forwarding);
-            // The uplink of a new link may have just started, and still lack the items that it was asked to replay.
-            if is_supplying && link.last_heard_at >= link.opened_at + MIN_SUBSCRIPTION_TIME {
-                self.parent_heard_at = self.parent_heard_at.max(link.last_heard_at);
+            let timeliness = link.get_timeliness(now, slack);
+            if link.is_supplying() && !link.lateness.is_reported_late(slack) {
+                self.supplied_at = self.supplied_at.max(link.last_heard_at);
             }
             match link.peer {
                 Some(peer) if peer.direction == Direction::Up && peer.is_joined && link.is_working => {
@@ -96,76 +148,82 @@ impl LinkSet {
                     uplinks.push((
                         peer.root.0.min(peer.id),
                         peer.lacks_members,
-                        link.rtt.is_slow() || link.is_starved(),
+                        link.rtt.is_slow(),
+                        timeliness,
+                        // One late uplink is as good as another, and each change of the parent costs a replay.
+                        timeliness != Timeliness::OnTime && link.replay_from.is_none(),
                         preference.unwrap_or(usize::MAX),
                         peer.root.min((peer.id, peer.incarnation)).1,
                         connection,
                     ));
                 }
-                _ => (link.subscription, link.is_bulk_parent) = (None, false),
+                _ => (link.replay_from, link.is_bulk_parent) = (None, false),
             }
         }
         uplinks.sort_unstable();
         let root = uplinks.first().map_or((env.id, env.incarnation), |&(id, .., incarnation, _)| (id, incarnation));
         if std::mem::replace(&mut self.root, root) != root {
-            self.announce_root();
+            self.announce_in_region();
             env.timers.schedule(Timer::Peering, now);
         }
-        // A starved parent can still hold any recent item, however recently it has been heard.
-        let has_starved_uplink = uplinks.iter().any(|(.., connection)| self.links[connection].is_starved());
-        let heard_at = if has_starved_uplink { Time::ZERO } else { self.parent_heard_at };
-        let replay_from = heard_at.max(now.saturating_sub(4 * HELLO_INTERVAL));
-        let (mut deadline, mut has_parent) = (NEVER, false);
-        for (position, (.., connection)) in uplinks.iter().enumerate() {
-            let link = self.links.get_mut(connection).expect("the connection was just listed");
-            // A late parent is usually busy, and a second copy of the bulk class would add to the load. Offers cover it.
+        uplinks.into_iter().map(|(.., connection)| connection).collect()
+    }
+
+    /// Subscribes to the best uplink that is on time, or else to a late one. Leaves the others once those supply.
+    ///
+    /// Returns the time at which the choice can next change without input or a probe.
+    pub(super) fn select_parents(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> Time {
+        let (now, slack) = (env.now, self.lateness.get_slack());
+        let mut uplinks = self.rank_uplinks(env, uplink_candidates);
+        let replay_from = self.get_supplied_time().max(now.saturating_sub(4 * HELLO_INTERVAL));
+        let replay_from = replay_from.saturating_sub(REPLAY_MARGIN);
+        let is_leaving_parent =
+            self.find_parent_link().is_some_and(|parent| !self.is_on_time(now, &self.links[&parent]));
+        let has_other_supply = self.standby.is_supplying(now, slack)
+            || uplinks.iter().any(|connection| self.links[connection].is_on_time(now, slack));
+        let (mut deadline, mut has_parent, mut parents) = (NEVER, false, SmallVec::<[_; 4]>::new());
+        for (position, &connection) in uplinks.iter().enumerate() {
+            let link = self.links.get_mut(&connection).expect("the connection was just listed");
+            let is_on_time = link.is_on_time(now, slack);
             if std::mem::replace(&mut link.is_bulk_parent, position == 0) != link.is_bulk_parent {
                 link.request_hello(Duration::ZERO);
             }
-            if !has_parent && link.subscription.is_none() {
-                let replay_from = replay_from.saturating_sub(REPLAY_MARGIN);
-                link.subscription = Some(Subscription { replay_from, keep_until: now + MIN_SUBSCRIPTION_TIME });
-                link.overdue_at = Some(now + OVERDUE_TIMEOUT);
-                link.request_hello(Duration::ZERO);
-                let event = LinkEvent::SubscriptionSent { connection: *connection, replay_window: now - replay_from };
-                self.link_events.push_back(event);
-                env.counters.parent_failovers += u64::from(position > 0);
-            } else if let Some(subscription) = &mut link.subscription {
-                if !has_parent {
-                    subscription.keep_until = now + MIN_SUBSCRIPTION_TIME;
-                } else if subscription.keep_until <= now {
-                    (link.subscription, link.overdue_at) = (None, None);
-                }
+            if is_leaving_parent && is_on_time {
+                // Failures come in groups, so the timeouts of all candidates run at once.
+                link.send_probe(now);
             }
+            // A replay is work for a late uplink, so only a node without another supply asks for one.
+            let is_fallback = position == 0 && (link.replay_from.is_some() || !has_other_supply);
+            if has_parent || !(is_on_time || is_fallback) {
+                continue;
+            }
+            if link.replay_from.is_none() {
+                link.replay_from = Some(replay_from);
+                link.lateness.record_probe(now);
+                link.request_hello(Duration::ZERO);
+                self.link_events
+                    .push_back(LinkEvent::SubscriptionSent { connection, replay_window: now - replay_from });
+                env.counters.parent_failovers += u64::from(position > 0 || is_leaving_parent);
+            }
+            parents.push(connection);
             let adjacency = link.peer.and_then(|peer| self.adjacencies.get(&peer.id));
             let has_restarted = adjacency.is_some_and(|adjacency| adjacency.has_replaced_process);
-            if has_restarted && now < link.opened_at + MIN_SUBSCRIPTION_TIME {
+            if has_restarted && now < link.opened_at + MIN_SUPPLIER_AGE {
                 // Its previous process may have applied items without forwarding them, so the next uplink replays too.
-                deadline = deadline.min(link.opened_at + MIN_SUBSCRIPTION_TIME);
-            } else if !has_parent && link.get_late_time() > now {
-                // An uplink that has not yet confirmed the subscription counts as on time until it is overdue.
-                has_parent = true;
-                deadline = deadline.min(link.get_late_time());
+                deadline = deadline.min(link.opened_at + MIN_SUPPLIER_AGE);
+            } else {
+                has_parent = is_on_time;
             }
         }
-        let is_late = |connection: &ConnectionId| self.links[connection].get_late_time() <= now;
-        self.uplinks = uplinks.iter().map(|(.., connection)| *connection).collect();
-        self.uplinks.sort_by_key(is_late);
+        let is_supplied = !parents.is_empty() && parents.iter().all(|parent| self.links[parent].is_supplying());
+        for connection in uplinks.iter().filter(|connection| is_supplied && !parents.contains(connection)) {
+            let link = self.links.get_mut(connection).expect("the connection was just listed");
+            if link.replay_from.take().is_some() {
+                link.request_hello(Duration::ZERO);
+            }
+        }
+        uplinks.sort_by_key(|connection| !self.is_on_time(now, &self.links[connection]));
+        self.uplinks = uplinks;
         deadline
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_timeout_grows_after_a_late_datagram_and_returns_to_its_base() {
-        let mut timeout = OverdueTimeout::default();
-        let mut observe = |time_ms, is_promised| timeout.observe_data(millis(time_ms), is_promised);
-        assert_eq!([observe(1000, false), observe(1024, true), observe(1500, false)], [OVERDUE_TIMEOUT; 3]);
-        assert!(observe(1600, true) > millis(300));
-        let last_timeout = (1..500).map(|step| observe(1600 + 24 * step, true)).last();
-        assert!(last_timeout.is_some_and(|timeout| timeout < OVERDUE_TIMEOUT + millis(1)));
     }
 }

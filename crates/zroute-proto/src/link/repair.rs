@@ -66,6 +66,10 @@ impl LiveReceiver {
         self.detector.has_standing_queue()
     }
 
+    pub(super) fn get_standing_queue_delay(&self) -> Duration {
+        self.detector.get_queue_delay()
+    }
+
     /// Returns for how long a measured datagram has waited in queues.
     pub(crate) fn get_queue_delay(&self, now: Time, sent_at_ms: u32) -> Duration {
         self.detector.get_datagram_delay(now, sent_at_ms)

@@ -122,12 +122,20 @@ impl LiveSender {
         self.retained.back().map(|(sent_at, _)| *sent_at)
     }
 
+    pub(super) fn has_queued_items(&self) -> bool {
+        self.queue.count_bytes() > 0
+    }
+
     fn has_backlog(&self) -> bool {
         self.resume_at != NEVER
     }
 
     pub(crate) fn push_item(&mut self, item: &Bytes, priority: Priority) {
         self.queue.push(item.clone(), priority);
+    }
+
+    pub(super) fn push_transaction(&mut self, BatchedTransaction { item, is_stop, omissions }: BatchedTransaction<'_>) {
+        self.queue.push_copy(item, is_stop, Some(omissions));
     }
 
     pub(super) fn set_whole_rows(&mut self, needs_whole_rows: bool) {

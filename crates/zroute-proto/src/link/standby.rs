@@ -15,9 +15,10 @@ use smallvec::SmallVec;
 
 use super::datagrams::REGION_TAIL_DELAY;
 use super::fragments::Reassembly;
+use super::lateness::{NeighborLateness, OwnLateness};
 use super::messages::LinkBudgets;
 use super::padding::PaddingState;
-use super::parents::REPLAY_MARGIN;
+use super::parents::{REPLAY_MARGIN, SupplyGap};
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use super::{LinkEvent, LinkSet};
@@ -51,6 +52,9 @@ const FLUSH_INTERVAL: Duration = millis(5);
 /// After a link has closed without a reply, the next dial waits. The delay doubles between these bounds.
 const MIN_DIAL_BACKOFF: Duration = millis(100);
 const MAX_DIAL_BACKOFF: Duration = millis(10_000);
+/// After this many dials that replace failed providers, a node makes one per interval, since an overload fails them all.
+const REPLACEMENT_BURST: u32 = 4;
+const REPLACEMENT_INTERVAL: Duration = millis(10_000);
 
 /// The dialer's state of a link.
 #[derive(Debug)]
@@ -66,8 +70,8 @@ struct Provider {
 }
 
 impl Provider {
-    fn get_late_time(&self) -> Time {
-        self.asked_at.map_or(NEVER, |asked_at| asked_at + self.rtt.unwrap_or_default() + REPLY_MARGIN)
+    fn get_silence_time(&self, slack: Duration) -> Time {
+        self.asked_at.map_or(NEVER, |asked_at| asked_at + self.rtt.unwrap_or_default() + REPLY_MARGIN + slack)
     }
 }
 
@@ -87,6 +91,7 @@ pub(super) struct StandbyLink {
     /// The other end's last hello has asked for a subscription.
     is_subscription_requested: bool,
     last_heard_at: Time,
+    lateness: NeighborLateness,
 }
 
 impl StandbyLink {
@@ -102,6 +107,16 @@ impl StandbyLink {
             padding: PaddingState::default(),
             is_subscription_requested: false,
             last_heard_at: now,
+            lateness: NeighborLateness::default(),
+        }
+    }
+
+    /// Returns from when a provider is of no use to a subscriber.
+    fn get_failure_time(&self, slack: Duration) -> Time {
+        match &self.provider {
+            _ if self.lateness.is_reported_late(slack) => Time::ZERO,
+            Some(provider) if provider.replay_from.is_some() => provider.get_silence_time(slack),
+            _ => NEVER,
         }
     }
 
@@ -131,6 +146,8 @@ pub(crate) struct StandbyLinks {
     /// The last delay of a dial. A provider's first reply resets it.
     dial_backoff: Duration,
     next_dial_at: Time,
+    /// When the whole [`REPLACEMENT_BURST`] is available again.
+    replacements_restored_at: Time,
 }
 
 impl StandbyLinks {
@@ -143,12 +160,18 @@ impl StandbyLinks {
     }
 
     /// Returns whether the node should dial another link: it has too few, or all have failed it while it needs one.
-    pub(crate) fn needs_link(&self, now: Time) -> bool {
-        let providers = || self.links.values().filter_map(|link| link.provider.as_ref());
-        let has_failed = |provider: &Provider| provider.replay_from.is_some() && now >= provider.get_late_time();
+    fn needs_link(&self, now: Time, slack: Duration) -> bool {
+        let providers = || self.links.values().filter(|link| link.provider.is_some());
+        let has_failed = |link: &StandbyLink| now < self.needed_until && now >= link.get_failure_time(slack);
         let provider_count = providers().count();
-        let max_count = if providers().all(has_failed) { MAX_DIALED_LINKS } else { STANDBY_LINK_COUNT };
+        let may_replace = self.replacements_restored_at < now + REPLACEMENT_BURST * REPLACEMENT_INTERVAL;
+        let max_count = if may_replace && providers().all(has_failed) { MAX_DIALED_LINKS } else { STANDBY_LINK_COUNT };
         provider_count < max_count && now >= self.next_dial_at
+    }
+
+    /// Returns whether this node has subscribed to a provider that is on time.
+    pub(super) fn is_supplying(&self, now: Time, slack: Duration) -> bool {
+        self.links.values().any(|link| link.is_subscribed_here() && now < link.get_failure_time(slack))
     }
 
     pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
@@ -196,6 +219,9 @@ impl StandbyLinks {
     }
 
     fn dial(&mut self, now: Time, network: &mut dyn Network, id: NodeId, address: SocketAddr) {
+        if self.iter_providers().count() >= STANDBY_LINK_COUNT {
+            self.replacements_restored_at = self.replacements_restored_at.max(now) + REPLACEMENT_INTERVAL;
+        }
         let provider = Provider { id, hello_due_at: NEVER, asked_at: Some(now), rtt: None, replay_from: None };
         self.links.insert(network.connect(address), StandbyLink::new(now, Some(provider)));
     }
@@ -236,6 +262,7 @@ impl StandbyLinks {
             return None;
         }
         link.last_heard_at = now;
+        link.lateness.observe_hello(now, hello.lateness);
         link.receiver.observe_end(now, hello.next_sequence.min(VERSION_LIMIT - 1));
         if let Some(provider) = &mut link.provider {
             let elapsed = now - provider.asked_at.take()?;
@@ -258,29 +285,33 @@ impl StandbyLinks {
         window.filter(|_| is_new).map(|window| Replay { connection, from: now.saturating_sub(window) })
     }
 
-    /// Subscribes while the node has had no supply since `unsupplied_since`: on one link, and on the next if that is late.
+    /// Subscribes during a `gap`: to one provider that is on time, and to the next if that falls silent. One that reports
+    /// lateness is the last choice, and only for a total gap.
     ///
     /// Returns the links on which this region's recent items must be sent.
-    fn update_subscriptions(&mut self, now: Time, unsupplied_since: Option<Time>) -> SmallVec<[Replay; 2]> {
-        if unsupplied_since.is_some() {
+    fn update_subscriptions(&mut self, now: Time, slack: Duration, gap: Option<SupplyGap>) -> SmallVec<[Replay; 2]> {
+        if gap.is_some() {
             self.needed_until = now + SUBSCRIPTION_OVERLAP;
         }
         let mut replays = SmallVec::new();
         let mut providers: SmallVec<[_; STANDBY_LINK_COUNT]> = (self.links.iter_mut())
-            .filter_map(|(connection, link)| Some((*connection, link.provider.as_mut()?)))
+            .filter_map(|(connection, link)| {
+                Some((*connection, link.lateness.is_reported_late(slack), link.provider.as_mut()?))
+            })
             .collect();
-        providers.sort_by_key(|(_, provider)| (provider.replay_from.is_none(), provider.rtt));
-        let mut from = unsupplied_since;
-        for (connection, provider) in providers.into_iter().filter(|(_, provider)| provider.rtt.is_some()) {
-            if now >= self.needed_until {
+        providers.sort_by_key(|(_, is_late, provider)| (*is_late, provider.replay_from.is_none(), provider.rtt));
+        let mut open_gap = gap;
+        for (connection, is_late, provider) in providers.into_iter().filter(|(.., provider)| provider.rtt.is_some()) {
+            if now >= self.needed_until || (is_late && !open_gap.is_some_and(|gap| gap.is_total)) {
                 provider.hello_due_at = provider.replay_from.take().map_or(provider.hello_due_at, |_| now);
                 continue;
             }
-            if let Some(from) = from.filter(|_| provider.replay_from.is_none()) {
+            if let Some(gap) = open_gap.filter(|_| provider.replay_from.is_none()) {
+                let from = gap.start.saturating_sub(REPLAY_MARGIN);
                 (provider.replay_from, provider.hello_due_at, self.is_active) = (Some(from), now, true);
                 replays.push(Replay { connection, from });
             }
-            from = from.filter(|_| now >= provider.get_late_time());
+            open_gap = open_gap.filter(|_| now >= provider.get_silence_time(slack));
         }
         replays
     }
@@ -296,7 +327,8 @@ impl StandbyLinks {
         if !self.is_active {
             return;
         }
-        for (_, link) in self.links.iter_mut().filter(|(connection, link)| is_target(**connection, link)) {
+        let is_accepted = |link: &StandbyLink| link.lateness.accepts_item(priority);
+        for (_, link) in self.links.iter_mut().filter(|(id, link)| is_target(**id, link) && is_accepted(link)) {
             link.sender.push_item(&create_item(), priority);
             env.timers.schedule_throttled(Timer::Standby, FLUSH_INTERVAL);
         }
@@ -305,12 +337,15 @@ impl StandbyLinks {
     /// Sends what is due, and closes silent links. Returns the time of the next call.
     ///
     /// Idle links need no timer of their own, since the node calls this with its other hellos.
-    pub(super) fn advance(&mut self, now: Time, network: &mut dyn Network) -> Time {
-        let (mut deadline, mut is_active) = (NEVER, false);
-        let providers = self.links.iter().filter_map(|(connection, link)| Some((link.provider.as_ref()?, *connection)));
+    pub(super) fn advance(&mut self, now: Time, own_lateness: &OwnLateness, network: &mut dyn Network) -> Time {
+        let (mut deadline, mut is_active, slack) = (NEVER, false, own_lateness.get_slack());
+        let providers =
+            self.links.iter().filter_map(|(connection, link)| Some((link.provider.as_ref()?, link, *connection)));
         let has_surplus = now >= self.needed_until && providers.clone().count() > STANDBY_LINK_COUNT;
-        let surplus = providers.filter(|_| has_surplus).min_by_key(|(provider, _)| provider.get_late_time());
-        let surplus = surplus.map(|(_, connection)| connection);
+        let surplus = providers
+            .filter(|_| has_surplus)
+            .min_by_key(|(provider, link, _)| provider.get_silence_time(slack).min(link.get_failure_time(slack)));
+        let surplus = surplus.map(|(.., connection)| connection);
         self.links.retain(|&connection, link| {
             if now >= link.last_heard_at + SILENCE_TIMEOUT || surplus == Some(connection) {
                 network.close(connection);
@@ -318,7 +353,10 @@ impl StandbyLinks {
             }
             let mut send = |datagram: &[u8]| network.send_datagram(connection, datagram);
             let rtt = link.provider.as_ref().and_then(|provider| provider.rtt).unwrap_or(REPLY_MARGIN);
-            link.sender.flush(now, REGION_TAIL_DELAY, false, &mut send);
+            match link.lateness.defer_flush(now, slack, &link.sender) {
+                Some(due_at) => deadline = deadline.min(due_at),
+                None => link.sender.flush(now, REGION_TAIL_DELAY, false, &mut send),
+            }
             link.sender.run_timers(now, rtt, &mut send);
             link.receiver.run_timers(now, rtt, &mut send);
             // A standby link carries no fetches, so what it sheds is left to anti-entropy.
@@ -328,6 +366,7 @@ impl StandbyLinks {
             let mut hello = StandbyHello {
                 next_sequence: link.sender.get_transmitted_end(),
                 subscription_ms: None,
+                lateness: own_lateness.create_report(),
                 padding: Padding::default(),
             };
             if let Some(provider) = link.provider.as_mut().filter(|provider| provider.hello_due_at <= now) {
@@ -344,7 +383,7 @@ impl StandbyLinks {
                 send(&Datagram::StandbyHello(hello).encode());
             }
             if let Some(provider) = link.provider.as_ref().filter(|provider| provider.replay_from.is_some()) {
-                let late_at = Some(provider.get_late_time()).filter(|time| *time > now);
+                let late_at = Some(provider.get_silence_time(slack)).filter(|time| *time > now);
                 deadline = deadline.min(provider.hello_due_at).min(late_at.unwrap_or(NEVER));
             }
             is_active |= link.is_subscribed_here() || link.subscribed_until > now;
@@ -373,10 +412,13 @@ impl LinkSet {
         self.standby.dial(now, network, id, address);
     }
 
-    /// Subscribes if the node may have missed items since `gap_start`, and otherwise lets subscriptions end.
-    pub(crate) fn update_standby_subscriptions(&mut self, env: &mut Environment, gap_start: Option<Time>) {
-        let unsupplied_since = gap_start.map(|time| time.saturating_sub(REPLAY_MARGIN));
-        for Replay { connection, from } in self.standby.update_subscriptions(env.now, unsupplied_since) {
+    pub(crate) fn needs_standby_link(&self, now: Time) -> bool {
+        self.standby.needs_link(now, self.lateness.get_slack())
+    }
+
+    /// Subscribes during a `gap`, and otherwise lets subscriptions end.
+    pub(crate) fn update_standby_subscriptions(&mut self, env: &mut Environment, gap: Option<SupplyGap>) {
+        for Replay { connection, from } in self.standby.update_subscriptions(env.now, self.lateness.get_slack(), gap) {
             env.counters.standby_subscriptions += 1;
             self.link_events.push_back(LinkEvent::SubscriptionSent { connection, replay_window: env.now - from });
         }

@@ -1,6 +1,7 @@
 //! The choice of the standby link that carries a subscription, and the bounds on a provider.
 
 use super::*;
+use crate::wire::Lateness;
 
 const FIRST: ConnectionId = ConnectionId(1);
 const SECOND: ConnectionId = ConnectionId(2);
@@ -19,7 +20,7 @@ fn create_links() -> StandbyLinks {
 
 /// Updates the subscriptions of a node without supply, and records their hellos as sent.
 fn subscribe(standby: &mut StandbyLinks, now: Time) -> Vec<ConnectionId> {
-    let replays = standby.update_subscriptions(now, Some(START));
+    let replays = standby.update_subscriptions(now, Duration::ZERO, Some(SupplyGap { start: START, is_total: false }));
     for replay in &replays {
         standby.links.get_mut(&replay.connection).unwrap().provider.as_mut().unwrap().asked_at = Some(now);
     }
@@ -32,17 +33,31 @@ fn second_link_is_used_only_when_the_nearer_one_is_late_and_a_third_when_both_ar
     assert_eq!(subscribe(&mut standby, START), [FIRST]);
     assert_eq!(subscribe(&mut standby, START + millis(79)), []);
     assert_eq!(subscribe(&mut standby, START + millis(80)), [SECOND]);
-    assert!(!standby.needs_link(START + millis(179)));
-    assert!(standby.needs_link(START + millis(180)));
+    assert!(!standby.needs_link(START + millis(179), Duration::ZERO));
+    assert!(standby.needs_link(START + millis(180), Duration::ZERO));
+}
+
+#[test]
+fn provider_that_reports_lateness_is_the_last_choice_and_only_for_a_total_gap() {
+    for (late_links, is_total, expected) in
+        [(&[FIRST][..], true, &[SECOND][..]), (&[FIRST, SECOND], false, &[]), (&[FIRST, SECOND], true, &[FIRST])]
+    {
+        let mut standby = create_links();
+        for connection in late_links {
+            standby.links.get_mut(connection).unwrap().lateness.observe_hello(START, Lateness(400));
+        }
+        standby.update_subscriptions(START, Duration::ZERO, Some(SupplyGap { start: START, is_total }));
+        assert_eq!(Vec::from_iter(standby.iter_subscriptions()), expected);
+    }
 }
 
 #[test]
 fn subscription_outlasts_its_cause_by_the_overlap() {
     let mut standby = create_links();
     subscribe(&mut standby, START);
-    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP - millis(1), None);
+    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP - millis(1), Duration::ZERO, None);
     assert!(standby.links[&FIRST].is_subscribed_here());
-    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP, None);
+    standby.update_subscriptions(START + SUBSCRIPTION_OVERLAP, Duration::ZERO, None);
     assert!(!standby.links[&FIRST].is_subscribed_here());
 }
 
@@ -55,6 +70,7 @@ fn provider_bounds_its_links_and_subscribers_and_replays_once_for_each() {
     let hello = StandbyHello {
         next_sequence: 0,
         subscription_ms: Some(100),
+        lateness: Lateness(0),
         padding: Padding { is_requested: false, is_present: true },
     };
     let mut count_replays =
@@ -74,7 +90,7 @@ fn refused_dials_back_off_until_a_provider_replies() {
         let connection = dial_provider(&mut standby, now);
         standby.handle_closed(now, connection);
         now += expected_delay;
-        assert_eq!([now - millis(1), now].map(|time| standby.needs_link(time)), [false, true]);
+        assert_eq!([now - millis(1), now].map(|time| standby.needs_link(time, Duration::ZERO)), [false, true]);
     }
     let [accepted, refused] = [(); 2].map(|()| dial_provider(&mut standby, now));
     standby.handle_hello(
@@ -83,9 +99,10 @@ fn refused_dials_back_off_until_a_provider_replies() {
         &StandbyHello {
             next_sequence: 0,
             subscription_ms: None,
+            lateness: Lateness(0),
             padding: Padding { is_requested: false, is_present: true },
         },
     );
     standby.handle_closed(now, refused);
-    assert!(standby.needs_link(now + MIN_DIAL_BACKOFF));
+    assert!(standby.needs_link(now + MIN_DIAL_BACKOFF, Duration::ZERO));
 }

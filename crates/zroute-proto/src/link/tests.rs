@@ -54,7 +54,7 @@ fn adjacency_outlives_its_connection() {
 fn gap_in_the_sequence_is_requested_and_a_duplicate_is_dropped() {
     let mut fixture = create_fixture();
     assert_eq!(
-        [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, 0, 100, false)),
+        [2, 2].map(|sequence| fixture.links.accept_data(&mut fixture.env, CONNECTION, sequence, 0, 100)),
         [true, false]
     );
     let nack = Datagram::Nack(std::iter::once(0..2).collect()).encode();

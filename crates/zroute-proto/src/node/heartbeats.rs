@@ -9,6 +9,7 @@ use crate::wire::HeartbeatPacket;
 
 impl Node {
     pub(super) fn handle_heartbeats(&mut self, connection: ConnectionId, packet: &HeartbeatPacket<'_>) {
+        self.links.observe_heartbeats(&mut self.env, connection);
         if self.detector.detect_long_suspension(&mut self.env, &self.links, connection, packet) {
             self.handle_long_pause(Lifecycle::handle_long_suspension);
         }

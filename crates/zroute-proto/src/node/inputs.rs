@@ -65,6 +65,11 @@ impl Node {
         self.dispatch_events();
     }
 
+    /// Records that the driver is about to call [`Self::advance`] although more input waits.
+    pub fn record_unread_input(&mut self) {
+        self.links.record_unread_input();
+    }
+
     /// Handles a message from an authenticated peer.
     pub fn handle_message(&mut self, now: Time, connection: ConnectionId, channel: Channel, message: Bytes) {
         self.observe_time(now);
@@ -105,7 +110,7 @@ impl Node {
     }
 
     fn handle_data(&mut self, connection: ConnectionId, sequence: u64, sent_at_ms: u32, is_urgent: bool, items: &[u8]) {
-        if !self.links.accept_data(&mut self.env, connection, sequence, sent_at_ms, items.len(), self.topology.is_hub())
+        if !self.links.accept_data(&mut self.env, connection, sequence, sent_at_ms, items.len())
             || !self.links.admit_data(&self.env, connection, sent_at_ms, is_urgent)
         {
             return;

@@ -114,7 +114,9 @@ impl Node {
         self.save_state();
         self.advance_checkpoint();
         let has_maintenance = self.replicas.run_maintenance();
-        self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER })
+        let deadline = self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER });
+        self.links.set_wake_time(deadline.max(self.env.now));
+        deadline
     }
 
     /// Returns the next output. The driver takes all of them after each [`Self::advance`].

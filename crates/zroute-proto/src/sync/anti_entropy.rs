@@ -169,7 +169,7 @@ impl Synchronizer {
         self.offer_own_versions(cx);
         // News comes from above or from another region, whose only link can end at any node in a partial cut. Most rounds
         // go there, and the rest to any neighbor in the region.
-        let is_upstream = |link: &Link| !link.is_in_region() || (!cx.topology.is_hub() && link.subscription.is_some());
+        let is_upstream = |link: &Link| !link.is_in_region() || (!cx.topology.is_hub() && link.replay_from.is_some());
         let mut candidates = cx.links.list_working_links(is_upstream);
         if candidates.is_empty() || cx.env.rng.random_ratio(1, 3) {
             candidates = cx.links.list_working_links(Link::is_in_region);

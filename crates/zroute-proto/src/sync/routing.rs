@@ -182,7 +182,7 @@ impl Synchronizer {
             }
             messages.extend((!batch.is_empty()).then_some((connection, Message::Routed(batch))));
             let Some(peer) = link.peer.filter(|_| link.is_working) else { continue };
-            let is_tree_link = peer.is_subscribed || link.subscription.is_some() || peer.root != cx.links.get_root();
+            let is_tree_link = peer.is_subscribed || link.replay_from.is_some() || peer.root != cx.links.get_root();
             let is_source = |(id, _): &&(NodeId, DotSet)| {
                 cx.get_owner(*id).is_some_and(|member| Self::is_regional_source(cx, link, member))
             };

@@ -356,7 +356,7 @@ impl Topology {
                     self.graph.get_segments().is_essential_link(cx.env.own_index.0.into(), far.0.into())
                 }
                 (Direction::Across, None) => false,
-                _ => link.subscription.is_some() || (peer.is_joined && peer.root != cx.links.get_root()),
+                _ => link.replay_from.is_some() || (peer.is_joined && peer.root != cx.links.get_root()),
             };
             let is_needed = selected.contains(&peer.id)
                 || now < link.opened_at + MIN_LINK_AGE

@@ -7,11 +7,10 @@ use rand::seq::IndexedRandom;
 use super::peering::MIN_RELAY_LINK_AGE;
 use super::{Context, Topology};
 use crate::data::label::NodeId;
-use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT};
+use crate::durations::PROBE_TIMEOUT;
 use crate::limits::HUB_COUNT;
-use crate::link::{Direction, Link};
+use crate::link::{Direction, Link, SupplyGap};
 use crate::network::Network;
-use crate::timers::Time;
 use crate::wire::Phase;
 
 /// Time after a new hub's first link to another region by which it has links to the rest, or relays from them.
@@ -23,9 +22,9 @@ impl Topology {
         if cx.state.get_phase() != Phase::Ready {
             return;
         }
-        let gap_start = self.find_supply_gap(cx);
-        cx.links.update_standby_subscriptions(cx.env, gap_start);
-        if cx.links.get_standby().needs_link(cx.env.now)
+        let gap = self.find_supply_gap(cx);
+        cx.links.update_standby_subscriptions(cx.env, gap);
+        if cx.links.needs_standby_link(cx.env.now)
             && let Some(&id) = self.list_standby_candidates(cx).choose(&mut cx.env.rng)
             && let Some(member) = self.get_member(id)
         {
@@ -37,31 +36,32 @@ impl Topology {
         self.graph.ranked_members.get(region).map_or(&[], Vec::as_slice)
     }
 
-    /// Returns since when items may have been missed, unless an uplink is on time or this hub's own links suffice.
-    fn find_supply_gap(&self, cx: &Context<'_>) -> Option<Time> {
+    /// Returns what may have been missed, unless an uplink is on time or this hub's own links suffice.
+    fn find_supply_gap(&self, cx: &Context<'_>) -> Option<SupplyGap> {
         let (now, links) = (cx.env.now, &*cx.links);
-        if let Some(parent) = links.find_parent_link().map(|parent| &links[parent]).filter(|link| link.is_on_time(now))
-        {
-            // A starved parent can still hold any recent item. A second stream would overload a node with a backlog.
-            return (parent.is_starved() && !links.has_backlog()).then(|| now.saturating_sub(SILENCE_TIMEOUT));
+        if links.find_parent_link().is_some_and(|parent| links.is_on_time(now, &links[parent])) {
+            return None;
         }
         if !self.is_hub() {
-            return Some(links.get_parent_heard_time());
+            return Some(links.get_uplink_gap(now));
         }
         // Without the other hub, this region has no link to one that has lost its hub at the end of this node's link.
         let own_region = usize::from(self[cx.env.own_index].region.0);
         let hubs = self.get_ranked_members(own_region).iter().take(HUB_COUNT).filter(|id| **id != cx.env.id);
         let mut hub_links =
             hubs.filter_map(|id| links.get_adjacencies().get(id)).map(|adjacency| links.get(adjacency.connection?));
-        if let Some(link) = hub_links.find(|link| !link.is_some_and(|link| link.is_on_time(now))) {
-            return Some(link.map_or(now, Link::get_heard_time));
+        if let Some(link) = hub_links.find(|link| !link.is_some_and(|link| links.is_on_time(now, link))) {
+            return Some(
+                link.map_or(SupplyGap { start: now, is_total: true }, |link| links.get_neighbor_gap(now, link)),
+            );
         }
         let is_settled = |link: &Link| {
             link.get_direction() == Some(Direction::Across)
-                && link.is_on_time(now)
+                && links.is_on_time(now, link)
                 && now - link.opened_at >= HUB_SETTLING_TIME
         };
-        (!links.iter_links().any(is_settled)).then(|| now.saturating_sub(PROBE_TIMEOUT))
+        (!links.iter_links().any(is_settled))
+            .then(|| SupplyGap { start: now.saturating_sub(PROBE_TIMEOUT), is_total: true })
     }
 
     /// Returns members of the nearest regions: at least as many as this region has, so that each supplies about one stream.

@@ -1,5 +1,7 @@
 //! The unreliable packets between neighbors.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::HeartbeatPacket;
@@ -64,6 +66,8 @@ pub struct StandbyHello {
     pub next_sequence: u64,
     /// The dialer subscribes to all live items, starting this many milliseconds in the past.
     pub subscription_ms: Option<u32>,
+    /// How late the sender has recently been.
+    pub lateness: Lateness,
     /// The test of the path's MTU.
     pub padding: Padding,
 }
@@ -105,22 +109,31 @@ pub struct Hello<'a> {
     pub lacks_members: bool,
     /// The sender's table may lack rows, so compact items must omit no field.
     pub needs_whole_rows: bool,
-    /// Whether the sender keeps up with its input.
-    pub load: Load,
+    /// How late the sender has recently been.
+    pub lateness: Lateness,
+    /// How late the hubs of other regions typically are.
+    pub baseline: Lateness,
     /// The test of the path's MTU.
     pub padding: Padding,
 }
 
-/// The state of a node's socket buffer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Load {
-    /// It has no lasting backlog.
-    #[default]
-    Normal,
-    /// It has one, and so have most of the nodes that supply this one. Another path would only add load.
-    Overloaded,
-    /// It has one, although those nodes keep up. Its children need another path.
-    Starved,
+/// The longest time in milliseconds that a node's timers or input have recently waited for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lateness(pub u16);
+
+impl Lateness {
+    /// The node cannot read its input in time, and asks for no transactions.
+    pub const OVERRUN: Self = Self(u16::MAX);
+    /// No measured lateness is greater.
+    const MAX_MEASURED_MS: u128 = 10_000;
+
+    pub(crate) fn from_duration(duration: Duration) -> Self {
+        Self(duration.as_millis().min(Self::MAX_MEASURED_MS) as u16)
+    }
+
+    pub(crate) fn to_duration(self) -> Duration {
+        Duration::from_millis(self.0.into())
+    }
 }
 
 /// The flags with which hellos test that a link carries the largest datagrams.

@@ -252,7 +252,8 @@ impl Fixture {
             needs_redundancy: false,
             lacks_members: false,
             needs_whole_rows: true,
-            load: Default::default(),
+            lateness: Default::default(),
+            baseline: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
         self.send_datagram(peer, &Datagram::Hello(hello).encode());

@@ -277,7 +277,8 @@ impl<'a> Generator<'a> {
                 needs_redundancy: self.draw(),
                 lacks_members: self.draw(),
                 needs_whole_rows: self.draw(),
-                load: [Load::Normal, Load::Overloaded, Load::Starved][usize::from(self.draw_below(3))],
+                baseline: Lateness(self.draw_below(200).into()),
+                lateness: Lateness([0, 400, u16::MAX][usize::from(self.draw_below(3))]),
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },
             }),
             1 => Datagram::Data {
@@ -289,6 +290,7 @@ impl<'a> Generator<'a> {
             2 => Datagram::Tail { next_sequence: self.draw_number() },
             3 => Datagram::Nack(self.draw_ranges()),
             4 => Datagram::StandbyHello(StandbyHello {
+                lateness: Lateness([0, 400, u16::MAX][usize::from(self.draw_below(3))]),
                 next_sequence: self.draw_number(),
                 subscription_ms: self.draw(),
                 padding: Padding { is_requested: self.draw(), is_present: self.draw() },

@@ -186,7 +186,11 @@ impl Driver {
                 }
             }
         };
-        transport.poll(timeout, &mut handle_event).context("the gossip socket failed")
+        transport.poll(timeout, &mut handle_event).context("the gossip socket failed")?;
+        if self.transport.has_unread_input() {
+            self.node.record_unread_input();
+        }
+        Ok(())
     }
 
     /// Returns whether any query ran. One may have moved the state machine's deadline, and more may be queued.

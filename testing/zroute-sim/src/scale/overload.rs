@@ -32,11 +32,14 @@ const STOP_SHARE: f64 = 0.2;
 const BURST_TRANSACTION_ROWS: usize = 33;
 const NORMAL_RATE: u32 = 2000;
 const LEAD_IN_SECONDS: u32 = 2;
-const REPORTED_COUNTERS: [(&str, &str); 9] = [
+const REPORTED_COUNTERS: [(&str, &str); 12] = [
     ("congestion_reports", "congested"),
     ("shed_owners", "shed"),
     ("retransmitted_datagrams", "resent"),
+    ("overruns", "overruns"),
+    ("supplier_probes", "probes"),
     ("parent_failovers", "failovers"),
+    ("standby_subscriptions", "standby"),
     ("duplicate_items", "duplicates"),
     ("merged_entries", "merged"),
     ("issued_records", "records"),

@@ -107,20 +107,21 @@ fn starved_hubs_delay_no_change_between_other_servers() {
         "--regions iad,fra,syd --region-nodes 4 --rate 2000",
         "--regions iad,fra --region-nodes 14 --rate 4000",
         "--regions iad --region-nodes 10 --rate 4000 --stalled-hubs 1",
+        "--regions iad --region-nodes 4 --rate 8000",
     ] {
         let report = run_command(&format!("{fleet} --seconds 4 --recovery-seconds 0 --hub-stall-ms 600"));
-        assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "{report:?}");
-        assert!(report.max_stop_delay < Duration::from_secs(2) && report.flap_count == 0, "{report:?}");
+        assert!(report.tails.iter().all(|tail| *tail < Duration::from_millis(500)), "{report:?}");
+        assert!(report.max_stop_delay < Duration::from_millis(500) && report.flap_count == 0, "{report:?}");
     }
 }
 
-/// A fleet of one region has no standby links, and four servers have too few other uplinks (K260).
+/// In 1.2 s more packets arrive than the 256 of a step, so heartbeats would age in the hubs' sockets.
 #[test]
-#[should_panic(expected = "the changes took")]
-fn starved_hubs_of_the_only_region_delay_no_change() {
-    let report =
-        run_command("--regions iad --region-nodes 4 --rate 8000 --seconds 4 --recovery-seconds 0 --hub-stall-ms 600");
-    assert!(report.tails.iter().all(|tail| *tail < Duration::from_secs(2)), "the changes took {:?}", report.tails);
+fn starved_hubs_stop_their_input_and_count_no_server_as_dead() {
+    let report = run_command(
+        "--regions iad,fra,syd --region-nodes 4 --rate 2000 --seconds 14 --recovery-seconds 0 --hub-stall-ms 1200",
+    );
+    assert_eq!(report.flap_count, 0, "{report:?}");
 }
 
 /// Each server's share of a link is 10 Mbit/s, as where 38 agents of the testbed shared one tunnel (K102).

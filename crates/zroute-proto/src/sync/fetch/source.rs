@@ -28,7 +28,7 @@ const FIRST_ROTATING_ATTEMPT: u8 = 4;
 /// A fetch then asks another one. Across regions that would often send a second copy of rows that are on their way.
 pub(super) fn get_silence_time(cx: &Context<'_>, connection: ConnectionId) -> Time {
     let link = cx.links.get(connection).filter(|link| link.is_in_region());
-    link.map_or(NEVER, |link| link.get_heard_time() + PROBE_TIMEOUT)
+    link.map_or(NEVER, |link| link.last_heard_at + PROBE_TIMEOUT)
 }
 
 fn is_heard(cx: &Context<'_>, connection: ConnectionId) -> bool {
