@@ -16,6 +16,7 @@
 | A delete beside a running copy is no seen stop | Narrowed to a row that the host may lack |
 | `has_lost_stop` | **Wider:** a concurrent stop may be earlier after any fork, not only after a restore. In seed 30006383 a cut-off node had withdrawn a row for a stop of a lost disk, and the owner stopped a later write. The guarantees let a stop hold against a later `running`. It still needs a withdrawal on some node |
 | Unverified rows | **Wider:** also the writes of a run that is restored from a snapshot before the start without a table, since its writer is below that start's threshold (seed 30006119). It still needs a member out of reach |
+| P2, a deleted row that returns | **Wider:** like a verdict, the owner's repeat of a withdrawn row may return as a conflict that is stopped or withdrawn, which is K603 (seed 33001174) |
 
 ## The audit
 

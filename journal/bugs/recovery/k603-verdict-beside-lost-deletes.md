@@ -21,4 +21,5 @@ The receivers' budget no longer counts a key's first sibling, so all 250,000 row
 
 - The verdict is the lost change, and the deletes follow the disk loss. Its writer could not know that a fork would come, so only the fourth option fixes it.
   `lost_verdict_is_no_conflict_after_deletes_of_other_rows` is expected to fail.
-- A deleted row with a concurrent verdict is listed. That needs the third option.
+- A deleted row with a concurrent verdict is listed. That needs the third option. The owner's repeat of a row that a peer has withdrawn for that delete is such a verdict too
+  (seed 33001174 with `revert,running-copy`). `deleted_row_is_not_listed_after_a_concurrent_verdict` is expected to fail.

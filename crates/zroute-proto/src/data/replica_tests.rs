@@ -451,6 +451,12 @@ fn lost_verdict_is_no_conflict_after_deletes_of_other_rows() {
     assert_eq!(merge_verdict_with_concurrent_request(0, Request::Delete(1)), Some(Standing::Current), "K603");
 }
 
+#[test]
+#[should_panic(expected = "K603")]
+fn deleted_row_is_not_listed_after_a_concurrent_verdict() {
+    assert_eq!(merge_verdict_with_concurrent_request(1, Request::Delete(0)), None, "K603");
+}
+
 /// The peer lacks the version that the delete has reused, and has a higher one of its key from the abandoned run.
 #[test]
 fn delete_after_a_revert_makes_a_conflict_of_a_higher_version() {

@@ -19,9 +19,11 @@ impl SeenRow {
     fn is_after(&self, history: &OwnerHistory, key: Key, row: ObservedRow) -> bool {
         let is_deleted = |delete: usize| {
             let revision = &history.keys[key].revisions[row.revision];
-            // A verdict that is concurrent with the delete writes the row again.
-            let is_same_write =
-                row.revision == self.row.revision && revision.writes.len() == 1 && !revision.is_monitored;
+            // A verdict that is concurrent with the delete writes the row again, and so does the repeat of a withdrawn row.
+            let is_same_write = row.revision == self.row.revision
+                && revision.writes.len() == 1
+                && !revision.is_monitored
+                && !(row.has_lost_stop && row.is_in_conflict);
             is_same_write || !row.is_in_conflict && history.must_precede(key, row.revision, delete)
         };
         row.version < self.row.version
