@@ -215,19 +215,20 @@ impl Agent {
 
     /// Waits until the agent reports that it is ready. The error carries the end of its log.
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
-        let deadline = Instant::now() + timeout;
+        let start = Instant::now();
         let client = self.client.clone().with_timeout(STATUS_TIMEOUT);
         while !client.get_status().await.is_ok_and(|status| status.ready && status.node == self.name) {
             if let Some(status) = self.get_exit_status() {
                 bail!("{} ended with {status}:\n{}", self.name, self.read_log_tail());
             }
             ensure!(
-                Instant::now() < deadline,
+                start.elapsed() < timeout,
                 "{} is not ready after {timeout:.1?}:\n{}",
                 self.name,
                 self.read_log_tail()
             );
-            tokio::time::sleep(READY_POLL_INTERVAL).await;
+            // Frequent polls would slow a host on which many agents start. This adds at most 3% to a measured time.
+            tokio::time::sleep(READY_POLL_INTERVAL.max(start.elapsed() / 32)).await;
         }
         Ok(())
     }

@@ -13,13 +13,14 @@ use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use zroute_statistics::Distribution;
 
+use crate::activity::ActivitySample;
 use crate::arrivals::Segment;
 use crate::plan::{Experiment, Plan};
 use crate::sections::SectionStatistics;
 use crate::time::Micros;
 
 /// Names the format and its version.
-const FILE_HEADER: &[u8] = b"zroute-lab result 5\n";
+const FILE_HEADER: &[u8] = b"zroute-lab result 6\n";
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A count of violations, with the first few described.
@@ -328,8 +329,10 @@ pub struct History {
     pub(crate) host: usize,
     /// The start that all hosts were given, or 0.
     pub(crate) start_unix_seconds: i64,
-    /// From the launch of the first agent until all of the host's agents were ready.
-    pub(crate) cold_start: Micros,
+    /// When the first agent was started.
+    pub(crate) launch: Micros,
+    /// From the launch until each of the host's agents was ready.
+    pub(crate) first_ready_delays: Vec<Micros>,
     /// From the launch until all of the host's tables held all rows.
     pub(crate) loaded: Micros,
     pub(crate) writes: WriteLog,
@@ -340,6 +343,7 @@ pub struct History {
     pub(crate) digests: Vec<DigestRecord>,
     pub(crate) audits: Vec<TableAudit>,
     pub(crate) usage: UsageLog,
+    pub(crate) activity: Vec<ActivitySample>,
     pub(crate) clock_samples: Vec<ClockSample>,
     /// Agents that exited by themselves, and steps of the run that failed.
     pub(crate) errors: Violations,
@@ -354,7 +358,8 @@ impl History {
             plan: experiment.plan.clone(),
             host,
             start_unix_seconds: 0,
-            cold_start: 0,
+            launch: 0,
+            first_ready_delays: Vec::new(),
             loaded: 0,
             writes: WriteLog::create(experiment),
             arrivals: Vec::new(),
@@ -364,10 +369,16 @@ impl History {
             digests: Vec::new(),
             audits: Vec::new(),
             usage: UsageLog::default(),
+            activity: Vec::new(),
             clock_samples: Vec::new(),
             errors: Violations::default(),
             is_missing: false,
         }
+    }
+
+    /// Returns the time from the launch until all of the host's agents were ready.
+    pub(crate) fn get_cold_start(&self) -> Micros {
+        self.first_ready_delays.iter().copied().max().unwrap_or(0)
     }
 
     /// Adds an empty history with an error for each host of the plan that has none in `histories`.

@@ -1,6 +1,7 @@
 //! Turns the hosts' histories into figures and verdicts.
 
 pub(crate) mod clocks;
+pub(crate) mod completion;
 pub(crate) mod faults;
 pub(crate) mod overload;
 pub(crate) mod promises;
@@ -17,6 +18,7 @@ use serde::Serialize;
 use zroute_statistics::select_quantile;
 
 use self::clocks::{ClockSummary, Clocks};
+use self::completion::CompletionFigures;
 use self::faults::FaultFigures;
 use self::overload::OverloadFigures;
 use self::promises::{Check, Verdict};
@@ -100,6 +102,7 @@ pub struct Report {
     pub(crate) windows: Vec<WindowFigures>,
     pub(crate) faults: Vec<FaultFigures>,
     pub(crate) overloads: Vec<OverloadFigures>,
+    pub(crate) completions: Vec<CompletionFigures>,
     pub(crate) checks: Vec<Check>,
 }
 
@@ -123,7 +126,7 @@ impl Report {
             host_count: run.histories.len(),
             hardware: run.iter_recorded_histories().map(describe_host).collect(),
             sampling_stride: schedule.stride,
-            cold_start_seconds: get_max_seconds(|history| history.cold_start),
+            cold_start_seconds: get_max_seconds(History::get_cold_start),
             loaded_seconds: get_max_seconds(|history| history.loaded),
             settled_seconds: (faults::convert_delay_to_seconds(settled) - convert_to_seconds(schedule.end)).max(0.0),
             clocks: (run.histories.len() > 1).then(|| run.clocks.summarize(&run.histories)),
@@ -134,6 +137,7 @@ impl Report {
                 .collect(),
             faults: faults::summarize_faults(&run, &analysis),
             overloads: overload::summarize_overloads(&run, &analysis, &propagation),
+            completions: completion::summarize_completions(&run, &analysis, &propagation),
             checks: Vec::new(),
         };
         report.checks = promises::run_checks(&run, &report);

@@ -41,6 +41,11 @@ pub(crate) struct Propagation {
     pub(crate) worst_region_p99_ms: f64,
     /// Changes that some node never got.
     pub(crate) missing_count: usize,
+    /// Each node that counted, with the 99th percentile of its own delays.
+    #[serde(skip)]
+    pub(crate) node_p99_delays: Vec<(usize, Micros)>,
+    #[serde(skip)]
+    pub(crate) first_commit: Micros,
 }
 
 /// A write with its times on host 0's clock.
@@ -58,6 +63,8 @@ struct Samples {
     from_schedule: Vec<Micros>,
     floors: Vec<Micros>,
     by_region: BTreeMap<usize, Vec<Micros>>,
+    by_node: Vec<Vec<Micros>>,
+    first_commit: Option<Micros>,
     /// The time, owner, node and commit time of the slowest arrival.
     slowest: (Micros, usize, usize, Micros),
     missing_count: usize,
@@ -133,15 +140,23 @@ impl<'a> PropagationAnalysis<'a> {
     /// Returns the time by which every running node had every sampled change that was committed during `cut`,
     /// which is the period of a cut or an overload.
     pub(super) fn find_catch_up_time(&self, cut: &Range<Micros>) -> Option<Micros> {
+        self.list_catch_up_times(cut).into_iter().map(|(_, time)| time).max()
+    }
+
+    /// Returns that time for each running node.
+    pub(super) fn list_catch_up_times(&self, cut: &Range<Micros>) -> Vec<(usize, Micros)> {
         let records = self.run.writes.records.iter();
         let during_cut =
             records.filter(|record| (cut.start - IN_FLIGHT_MARGIN..cut.end).contains(&record.acknowledged));
         let traces = during_cut.map(|record| self.build_trace(record)).filter(|trace| !self.is_owner_faulty(trace));
-        let get_last_arrival = |trace: Trace| {
-            let is_running = |&node: &usize| !self.has_outage(node, cut.end..cut.end + 1);
-            (0..trace.arrivals.len()).filter(is_running).map(|node| trace.arrivals[node]).max()
-        };
-        traces.filter_map(get_last_arrival).max()
+        let keep_later =
+            |first: Vec<_>, second| std::iter::zip(first, second).map(|(a, b)| Micros::max(a, b)).collect();
+        let last_arrivals = traces.map(|trace| trace.arrivals).reduce(keep_later).unwrap_or_default();
+        last_arrivals
+            .into_iter()
+            .enumerate()
+            .filter(|&(node, _)| !self.has_outage(node, cut.end..cut.end + 1))
+            .collect()
     }
 
     /// Returns the time from which, until `time.end`, the ordinary changes of each second had a p99 of at most
@@ -206,6 +221,8 @@ impl<'a> PropagationAnalysis<'a> {
         let in_flight = trace.committed..trace.committed + IN_FLIGHT_MARGIN;
         let mut faults = experiment.schedule.faults.iter();
         let cut = faults.find(|fault| fault.kind == Kind::Cut && has_overlap(&fault.time, &in_flight)).or(healed_cut);
+        samples.by_node.resize(trace.arrivals.len(), Vec::new());
+        samples.first_commit = Some(samples.first_commit.map_or(trace.committed, |time| time.min(trace.committed)));
         let mut delays = vec![Vec::new(); experiment.node_counts.len()];
         for (node, &arrival) in trace.arrivals.iter().enumerate() {
             if !self.has_outage(node, in_flight.clone()) && !cut.is_some_and(|cut| cut.separates(trace.owner, node)) {
@@ -215,6 +232,7 @@ impl<'a> PropagationAnalysis<'a> {
                 let arrival = outage_starts.filter(|&start| start > trace.committed).fold(arrival, Micros::min);
                 let delay = if arrival == NEVER { NEVER } else { arrival - trace.committed };
                 delays[experiment.placements[node].region].push(delay);
+                samples.by_node[node].push(delay);
                 samples.slowest = samples.slowest.max((delay, trace.owner, node, trace.committed));
             }
         }
@@ -255,6 +273,10 @@ impl<'a> PropagationAnalysis<'a> {
             worst_region: experiment.topology.get_regions()[worst_region].name.clone(),
             worst_region_p99_ms,
             missing_count: samples.missing_count,
+            node_p99_delays: (samples.by_node.iter_mut().enumerate())
+                .filter_map(|(node, delays)| Some((node, select_quantile(delays, 0.99)?)))
+                .collect(),
+            first_commit: samples.first_commit.unwrap_or(0),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::activity::{ActivitySample, HostTimes, ThreadTimes};
 use crate::arrivals::Arrivals;
 use crate::history::{
     Clearance, ClockSample, DigestRecord, FaultObservation, ProcessRecord, TableAudit, WriteClass, WriteRecord,
@@ -338,4 +339,20 @@ fn one_of_eighty_result_files_is_under_650_kb_after_an_overload() {
         byte_count < 650_000,
         "{byte_count} bytes leave too little of 800 kB for the rest of the history and the log"
     );
+}
+
+#[test]
+fn a_completion_separates_the_last_node_and_its_wait_for_a_core() {
+    let mut history = build_history(get_timely_arrival);
+    let mut protocol_threads = vec![ThreadTimes { running: 3000, kernel: 1000, runnable: 0 }; 12];
+    protocol_threads[11].runnable = 50_000;
+    history.activity = vec![ActivitySample { time: 0..100 * SECOND, host: HostTimes::default(), protocol_threads }];
+    let report = Report::build(vec![history]).unwrap();
+    let steady = &report.completions[0];
+    assert_eq!((steady.half_seconds, steady.p90_seconds, steady.last_seconds), (0.05, 0.1, 0.11));
+    let round_shares = |shares: &completion::TimeShares| {
+        [shares.computing, shares.kernel, shares.waiting_for_core, shares.waiting_for_input].map(f64::round)
+    };
+    assert_eq!(round_shares(&steady.majority), [2.0, 1.0, 0.0, 97.0]);
+    assert_eq!(round_shares(&steady.tail), [2.0, 1.0, 50.0, 47.0]);
 }

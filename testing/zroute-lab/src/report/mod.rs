@@ -1,5 +1,6 @@
 //! The forms of a report: tables, JSON and a plot.
 
+mod completion;
 mod plot;
 mod stalls;
 mod text;

@@ -16,6 +16,7 @@ impl Report {
         let sections = [
             self.format_summary(),
             self.format_propagation(),
+            self.format_completions(),
             self.format_lookups(),
             self.format_slow_sections(),
             self.format_longest_stalls(),

@@ -1,5 +1,6 @@
 //! One host's share of a run: its agents, their load, their faults and the recording of the history.
 
+mod activity;
 pub(crate) mod answers;
 mod echo;
 mod faults;
@@ -126,8 +127,14 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
     let mut trace_reader = TraceReader::create(share)?;
 
     launch.sleep_until(0).await;
+    let is_finished = Arc::new(AtomicBool::new(false));
+    let activity = spawn_thread("activity", share, {
+        let is_finished = is_finished.clone();
+        move |share| activity::sample_activity(share.fleet.get_agents(), launch, &is_finished)
+    })?;
     let launch_time = Micros::from(options.launch_seconds) * SECOND;
-    let writers = setup::start_fleet(share, launch, launch_time, setup_time, &mut history).await?;
+    let writers = setup::start_fleet(share, launch, launch_time, setup_time, &mut history).await;
+    let writers = writers.inspect_err(|_| is_finished.store(true, Ordering::Relaxed))?;
     let open_table = |agent: &zroute_fleet::Agent| Reader::open(&agent.table_path);
     let readers = agents.iter().map(open_table).collect::<Result<Vec<_>, _>>()?;
     let (lookup_workers, row_senders) = LookupWorker::prepare_all(share, &readers, options);
@@ -145,7 +152,6 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
     let routability =
         spawn_thread("routability", share, move |share| routability::record_routability(share, clock, &readers))?;
     let usage = spawn_thread("usage", share, move |share| usage::sample_usage(share, clock))?;
-    let is_finished = Arc::new(AtomicBool::new(false));
     let traces = spawn_thread("traces", share, {
         let is_finished = is_finished.clone();
         move |share| trace_reader.read_until(share, clock, &is_finished)
@@ -174,6 +180,11 @@ async fn record_history(share: &Arc<Share>, start_unix_seconds: Option<i64>, opt
     }
     history.routability = join_thread(routability);
     history.usage = join_thread(usage)?;
+    history.launch = launch.origin_unix_micros - clock.origin_unix_micros;
+    history.activity = join_thread(activity)?;
+    for sample in &mut history.activity {
+        sample.time = sample.time.start + history.launch..sample.time.end + history.launch;
+    }
     for agent in agents {
         if let Some(status) = agent.get_exit_status() {
             history.errors.record(|| format!("{} ended with {status}:\n{}", agent.name, agent.read_log_tail()));

@@ -77,10 +77,8 @@ pub(super) async fn start_fleet(
 ) -> Result<Vec<Writer>> {
     let agents = share.fleet.get_agents();
     eprintln!("Starting {} agents", agents.len());
-    start_agents(share, launch, launch_time).await?;
-    share.fleet.wait_until_ready(launch.get_remaining(deadline)).await?;
-    history.cold_start = launch.get_time();
-    eprintln!("Ready after {:.1} s; loading rows", convert_to_seconds(history.cold_start));
+    history.first_ready_delays = start_agents(share, launch, launch_time, deadline).await?;
+    eprintln!("Ready after {:.1} s; loading rows", convert_to_seconds(history.get_cold_start()));
 
     // Other hosts may still be starting, and this host's rows would add to their measured time. Owners then load in turn.
     let (period, host_count) = (share.experiment.plan.scenario.get_load_period(), share.experiment.plan.hosts.len());
@@ -110,11 +108,9 @@ pub(super) async fn start_fleet(
     Ok(writers)
 }
 
-/// Starts the agents evenly over `launch_time`. Seeds come first, and then ascending ranks, so that few change uplinks.
-async fn start_agents(share: &Share, launch: Clock, launch_time: Micros) -> Result<()> {
-    if launch_time == 0 {
-        return share.fleet.start_all();
-    }
+/// Starts the agents evenly over `launch_time`, and returns when each was ready. Seeds come first, and then ascending
+/// ranks, so that few change uplinks.
+async fn start_agents(share: &Arc<Share>, launch: Clock, launch_time: Micros, deadline: Micros) -> Result<Vec<Micros>> {
     let layout = share.fleet.get_layout();
     let seeds: BTreeSet<_> = (0..layout.nodes.len()).flat_map(|node| layout.list_seeds(node)).collect();
     // Ids are uniform hashes, so all hosts derive one order without knowing each other's agents.
@@ -122,13 +118,23 @@ async fn start_agents(share: &Share, launch: Clock, launch_time: Micros) -> Resu
         let rank_fraction = NodeId::from_name(&agent.name).0 as f64 / u64::MAX as f64;
         if seeds.contains(&agent.index) { 0 } else { (launch_time as f64 * rank_fraction) as Micros }
     };
-    let mut agents = Vec::from_iter(share.fleet.get_agents());
-    agents.sort_by_key(|agent| get_start_time(agent));
-    for agent in agents {
+    let mut agents = Vec::from_iter(share.fleet.get_agents().iter().enumerate());
+    agents.sort_by_key(|(_, agent)| get_start_time(agent));
+    let (mut ready_times, mut tasks) = (vec![0; agents.len()], JoinSet::new());
+    for (offset, agent) in agents {
         launch.sleep_until(get_start_time(agent)).await;
         agent.start()?;
+        let share = share.clone();
+        tasks.spawn(async move {
+            share.fleet.get_agents()[offset].wait_until_ready(launch.get_remaining(deadline)).await?;
+            anyhow::Ok((offset, launch.get_time()))
+        });
     }
-    Ok(())
+    while let Some(outcome) = tasks.join_next().await {
+        let (offset, time) = outcome??;
+        ready_times[offset] = time;
+    }
+    Ok(ready_times)
 }
 
 /// Waits until `agent` holds and routes the first rows of all owners.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use procfs::process::{Process, Task};
-use procfs::{CpuInfo, Current, CurrentSI, KernelStats};
+use procfs::{CpuInfo, CpuTime, Current, CurrentSI, KernelStats};
 use zroute_fleet::Agent;
 
 use super::Share;
@@ -80,6 +80,14 @@ pub(super) fn sample_usage(share: &Share, clock: Clock) -> Result<UsageLog> {
     Ok(log)
 }
 
+pub(super) fn count_busy_ticks(time: &CpuTime) -> u64 {
+    time.user + time.nice + time.system + time.irq.unwrap_or(0) + time.softirq.unwrap_or(0)
+}
+
+pub(super) fn find_thread(process: &Process, name: &str) -> Option<Task> {
+    process.tasks().ok()?.flatten().find(|task| task.stat().is_ok_and(|stat| stat.comm == name))
+}
+
 fn convert_ticks(ticks: u64) -> f64 {
     ticks as f64 / procfs::ticks_per_second() as f64
 }
@@ -96,7 +104,7 @@ fn read_host_counters(share: &Share) -> Result<HostCounters> {
     }
     let (total, lab, emulator) = (KernelStats::current()?.total, Process::myself()?.stat()?, network.get_counters());
     Ok(HostCounters {
-        busy_ticks: total.user + total.nice + total.system + total.irq.unwrap_or(0) + total.softirq.unwrap_or(0),
+        busy_ticks: count_busy_ticks(&total),
         steal_ticks: total.steal.unwrap_or(0),
         lab_ticks: lab.utime + lab.stime,
         udp_drop_count: read_udp_drop_count()? + emulator.overflow_drops,
@@ -124,8 +132,7 @@ impl ProcessSampler {
         }
         let process = self.process.as_ref()?;
         if self.emulator.is_none() {
-            self.emulator =
-                process.tasks().ok()?.flatten().find(|task| task.stat().is_ok_and(|stat| stat.comm == "emulator"));
+            self.emulator = find_thread(process, "emulator");
         }
         let emulator_ticks =
             self.emulator.as_ref().and_then(|task| task.stat().ok()).map_or(0, |stat| stat.utime + stat.stime);
