@@ -21,9 +21,11 @@ const MAX_DEATH_TIME_SKEW: Duration = millis(9000);
 
 impl Node {
     pub(super) fn issue_own_record(&mut self) {
-        let Self { env, links, topology, replicas, lifecycle, .. } = self;
+        let Self { env, links, topology, replicas, lifecycle, detector, .. } = self;
+        let now = env.now;
         let cx = &mut topology::Context { env, state: lifecycle.get_state(), links };
-        if let Some(notice) = topology.issue_own_record(cx, |index| replicas[index].visibility.is_routable()) {
+        let is_routable = |index| replicas[index].visibility.is_routable();
+        if let Some(notice) = topology.issue_own_record(cx, is_routable, |index| detector.get_lag(now, index)) {
             self.flood_notice(&notice, self.env.id, None);
         }
     }
@@ -62,6 +64,7 @@ impl Node {
 
     /// Updates the failure detector, and applies its verdicts and the retention period to every member.
     pub(super) fn update_liveness(&mut self) {
+        self.charge_member_pass(Timer::Liveness);
         let is_purged = |index| !self.replicas[index].is_listed();
         let events = self.detector.update(&mut self.env, &self.topology, self.links.get_last_contact_time(), is_purged);
         let (mut events, mut deadline) = (events.into_iter().peekable(), NEVER);

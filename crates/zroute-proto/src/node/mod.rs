@@ -43,6 +43,9 @@ use crate::topology::Topology;
 use crate::writer::LocalWriter;
 use crate::{flood, lifecycle, propagation, sync, topology, writer};
 
+/// Sustained interval between two runs of a task that visits every member, for each member. A visit takes up to 0.5 µs.
+const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(60);
+
 /// One member of the fleet.
 pub struct Node {
     env: Environment,
@@ -129,6 +132,15 @@ impl Node {
             task(self);
             self.dispatch_events();
         }
+    }
+
+    /// Charges the task of `timer` for a visit of every member.
+    fn charge_member_pass(&mut self, timer: Timer) {
+        self.env.timers.charge_run(
+            timer,
+            self.env.now,
+            PASS_INTERVAL_PER_MEMBER * self.topology.count_members() as u32,
+        );
     }
 
     fn run_sync(&mut self, timer: Timer, task: impl FnOnce(&mut Synchronizer, &mut sync::Context<'_>)) {

@@ -130,6 +130,7 @@ impl Node {
     }
 
     pub(super) fn advance_startup(&mut self) {
+        self.charge_member_pass(Timer::Startup);
         let awaits_seed = self.lifecycle.may_await_seeds(self.env.now)
             && !self.topology.has_stored_neighbors()
             && self.with_sync(Synchronizer::request_seed_maps);

@@ -22,6 +22,8 @@ use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{Payload, Phase, StoredFleet};
 
 const RETRY_INTERVAL: Duration = millis(600);
+/// Every node of a mass start asks the same hubs, so a retry waits this much longer for each node that has joined with this one.
+const RETRY_INTERVAL_PER_JOINER: Duration = millis(1);
 /// Longest wait for answers since the first query or the last recovered rows. The node can still recover afterwards.
 const ANSWER_TIMEOUT: Duration = millis(10_000);
 /// A node that suspects lost rows gives dead members this long after its start to return, as after a recent heal.
@@ -144,10 +146,11 @@ impl Synchronizer {
     /// Asks those of `members` whose query is due.
     fn send_holder_queries(&mut self, cx: &mut Context<'_>, members: impl Iterator<Item = NodeId>) {
         let (now, mut destinations) = (cx.env.now, Vec::new());
+        let interval = RETRY_INTERVAL + RETRY_INTERVAL_PER_JOINER * cx.topology.get_peak_joiner_count() as u32;
         for id in members {
             let query_time = self.holders.query_times.entry(id).or_insert(now);
             if *query_time <= now {
-                *query_time = now + RETRY_INTERVAL;
+                *query_time = now + interval;
                 destinations.push(id);
             }
         }

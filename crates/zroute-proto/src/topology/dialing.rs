@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use zroute_table::OwnerIndex;
 
 use super::link_map::Member;
-use super::{Context, Topology};
+use super::{CONTACTS_INTERVAL_PER_MEMBER, Context, Topology};
 use crate::config::{Config, Contacts, MAX_STORED_ADDRESSES};
 use crate::durations::{SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::encoding::HashSet;
@@ -18,7 +18,7 @@ use crate::limits::HUB_COUNT;
 use crate::link::{Link, SLOW_RTT};
 use crate::network::{ConnectionId, Network};
 use crate::stored_member::StoredMember;
-use crate::timers::{Time, millis};
+use crate::timers::{Time, Timer, millis};
 use crate::wire::Phase;
 
 /// An attempt is abandoned after this long, so that a healed path is found without the transport's long backoff.
@@ -401,6 +401,7 @@ impl Topology {
         let members = listed.map(to_stored).chain(unlisted.cloned()).collect();
         let contacts = Contacts { neighbors, others, purged, alive_count, member_count, members, is_copy: false };
         if contacts != self.peering.contacts {
+            cx.env.timers.charge_run(Timer::Contacts, cx.env.now, CONTACTS_INTERVAL_PER_MEMBER * member_count as u32);
             self.peering.contacts = contacts.clone();
             cx.env.events.push_back(Event::SaveContacts(contacts));
         }

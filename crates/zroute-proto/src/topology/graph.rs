@@ -189,6 +189,10 @@ impl Graph {
         paths.peek().is_some() && !paths.any(|has_path| has_path)
     }
 
+    pub(super) fn count_edges(&self) -> usize {
+        self.edges.len()
+    }
+
     pub(crate) fn count_reachable(&self) -> usize {
         self.ranked_members.iter().map(Vec::len).sum()
     }

@@ -47,8 +47,10 @@ use crate::wire::LinkRecord;
 /// Least time between two updates of the topology, plus [`TOPOLOGY_INTERVAL_PER_MEMBER`] for each member.
 const MIN_TOPOLOGY_INTERVAL: Duration = millis(10);
 const TOPOLOGY_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
-/// An update visits the whole link map. While the map keeps changing, the time per member grows up to this many times.
-const MAX_TOPOLOGY_BACKOFF: u32 = 8;
+/// An update visits the whole link map. While the map keeps changing, updates are this far apart for each of its links.
+const SUSTAINED_INTERVAL_PER_EDGE: Duration = Duration::from_micros(30);
+/// The same for each member, between two updates of the stored members.
+const CONTACTS_INTERVAL_PER_MEMBER: Duration = millis(2);
 /// Least time between two updates of the stored addresses.
 const CONTACTS_INTERVAL: Duration = millis(1000);
 /// Least time between two selections of neighbors that changes of the links cause.
@@ -69,8 +71,6 @@ pub(crate) struct Topology {
     members: LinkMap,
     regions: Regions,
     graph: Graph,
-    /// The factor on the interval between updates of `graph`, and the time of the last update.
-    topology_backoff: (u32, Time),
     own_record: OwnRecordState,
     record_interner: RecordInterner,
     notice_limiters: MemberLimiters,
@@ -119,7 +119,6 @@ impl Topology {
             members: LinkMap::default(),
             regions: Regions::default(),
             graph: Graph::default(),
-            topology_backoff: (1, env.now),
             own_record: OwnRecordState::default(),
             record_interner: Box::new(Arc::new),
             notice_limiters: MemberLimiters::default(),
@@ -234,20 +233,15 @@ impl Topology {
         self.peering.dead_members.sort_unstable();
     }
 
-    fn get_update_interval(&self, backoff: u32) -> Duration {
-        MIN_TOPOLOGY_INTERVAL + TOPOLOGY_INTERVAL_PER_MEMBER * self.members.len() as u32 * backoff
-    }
-
     pub(crate) fn schedule_update(&self, env: &mut Environment) {
-        env.timers.schedule_throttled(Timer::Topology, self.get_update_interval(self.topology_backoff.0));
+        let interval = MIN_TOPOLOGY_INTERVAL + TOPOLOGY_INTERVAL_PER_MEMBER * self.members.len() as u32;
+        env.timers.schedule_throttled(Timer::Topology, interval);
     }
 
     /// Recomputes the graph and the distances of regions. Update liveness next, and then call [`Self::finish_update`].
     pub(crate) fn update_graph(&mut self, env: &mut Environment) {
-        let (backoff, updated_at) = self.topology_backoff;
-        let is_quiet = env.now > updated_at + self.get_update_interval(2 * backoff + 1);
-        self.topology_backoff = (if is_quiet { 1 } else { MAX_TOPOLOGY_BACKOFF.min(backoff + 1) }, env.now);
         self.graph.rebuild(&self.members, env.own_index, self.regions.len());
+        env.timers.charge_run(Timer::Topology, env.now, SUSTAINED_INTERVAL_PER_EDGE * self.graph.count_edges() as u32);
         env.timers.schedule(Timer::Topology, self.regions.update_rtts(env.now, &self.graph, &self.members));
         self.own_record.pacing.observe_joiners(self.graph.joining_count);
         if self.peering.is_hub {

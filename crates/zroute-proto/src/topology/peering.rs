@@ -176,6 +176,7 @@ impl Topology {
         wait: Duration,
         max_extra_dials: usize,
     ) -> Selection {
+        let wait = wait + self.own_record.pacing.get_timeout_extension(cx.env.now);
         let working: Vec<NodeId> =
             candidates.iter().copied().filter(|id| cx.links.find_working_link(*id).is_some()).take(count).collect();
         let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { max_extra_dials } else { 0 };
@@ -216,18 +217,18 @@ impl Topology {
         let candidates = std::mem::take(&mut self.graph.uplink_candidates);
         let Selection { working, is_dialing } =
             self.select_neighbors(cx, network, &candidates, UPLINK_COUNT, REGION_DIAL_WAIT, MAX_EXTRA_DIALS);
-        let peering = &mut self.peering;
+        let (peering, extension) = (&mut self.peering, self.own_record.pacing.get_timeout_extension(cx.env.now));
         if working.len() >= HUB_COUNT {
             (peering.hub_since, peering.short_since, peering.has_had_uplinks) = (None, None, true);
         } else {
             let delay = match (peering.has_had_uplinks, candidates.len() < HUB_COUNT) {
-                (false, true) if peering.contacts.neighbors.is_empty() => JOINER_HUB_DELAY,
+                (false, true) if peering.contacts.neighbors.is_empty() => JOINER_HUB_DELAY + extension,
                 (_, true) => Duration::ZERO,
                 (true, false) if working.is_empty() && !is_dialing => Duration::ZERO,
-                (true, false) if working.is_empty() => ORPHAN_HUB_DELAY,
+                (true, false) if working.is_empty() => ORPHAN_HUB_DELAY + extension,
                 (true, false) if !is_dialing && candidates.len() <= 2 * HUB_COUNT => ORPHAN_HUB_DELAY,
-                (_, false) if self.graph.is_losing_other_regions() => ORPHAN_HUB_DELAY,
-                (_, false) => SPARE_HUB_DELAY,
+                (_, false) if self.graph.is_losing_other_regions() => ORPHAN_HUB_DELAY + extension,
+                (_, false) => SPARE_HUB_DELAY + 2 * extension,
             };
             if cx.env.now >= *peering.short_since.get_or_insert(cx.env.now) + delay {
                 peering.hub_since.get_or_insert(cx.env.now);

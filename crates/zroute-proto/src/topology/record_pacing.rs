@@ -23,6 +23,11 @@ const WITHDRAWAL_BURST: u64 = 8;
 const BACKLOG_PER_RECORD: Duration = Duration::from_micros(2500);
 /// The backlog that delays nothing. It covers the records that follow the death of 1% of 3,000 nodes.
 const FREE_BACKLOG: Duration = millis(1500);
+/// A second backlog limits the fleet to 100 records a second once it has issued more than any single event needs.
+const STORM_BACKLOG_PER_RECORD: Duration = millis(10);
+/// A cold start needs this many records of each member. In a small fleet, no rate of records is an overload.
+const FREE_RECORDS_PER_MEMBER: usize = 4;
+const MIN_FREE_RECORDS: usize = 2000;
 /// A link is replaced after 1.5 s of silence and withdrawn after 5 s. Its replacement is published well before that.
 const MAX_CHURN_DELAY: Duration = millis(2000);
 /// A starting node's records are this far apart for each node that has been seen to join at the same time.
@@ -38,6 +43,8 @@ pub(super) struct RecordChange {
     pub is_hub: bool,
     /// The record drops a link, or is late in listing one as silent.
     pub is_withdrawal: bool,
+    /// The neighbor of such a link has no recent heartbeat either, so the record is needed to verify its death.
+    pub reports_death: bool,
     pub member_count: usize,
 }
 
@@ -46,6 +53,9 @@ pub(crate) struct RecordPacing {
     /// For other records, and for withdrawals.
     limiters: [RateLimiter; 2],
     backlog_ends_at: Time,
+    storm_backlog_ends_at: Time,
+    /// When that backlog falls to its free part.
+    storm_ends_at: Time,
     peak_joiner_count: usize,
     /// Since when the links have differed from the last record.
     changed_at: Option<Time>,
@@ -53,9 +63,16 @@ pub(crate) struct RecordPacing {
 }
 
 impl RecordPacing {
-    pub(crate) fn observe_flooded_record(&mut self, now: Time) {
+    pub(crate) fn observe_flooded_record(&mut self, now: Time, member_count: usize) {
         let end = self.backlog_ends_at.max(now) + BACKLOG_PER_RECORD;
         self.backlog_ends_at = end.min(now + FREE_BACKLOG + MAX_CHURN_DELAY);
+        let free_backlog =
+            STORM_BACKLOG_PER_RECORD * MIN_FREE_RECORDS.max(FREE_RECORDS_PER_MEMBER * member_count) as u32;
+        // If each member waits this long, together they issue records as fast as the backlog drains.
+        let max_delay = STORM_BACKLOG_PER_RECORD * member_count as u32;
+        let end = self.storm_backlog_ends_at.max(now) + STORM_BACKLOG_PER_RECORD;
+        self.storm_backlog_ends_at = end.min(now + free_backlog + max_delay);
+        self.storm_ends_at = self.storm_backlog_ends_at.saturating_sub(free_backlog);
     }
 
     pub(super) fn observe_joiners(&mut self, count: usize) {
@@ -68,7 +85,17 @@ impl RecordPacing {
 
     /// Returns for how long a change of links should wait because of the fleet's rate of records.
     pub(super) fn get_churn_delay(&self, now: Time) -> Duration {
-        self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG)
+        self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG).max(self.get_storm_delay(now))
+    }
+
+    fn get_storm_delay(&self, now: Time) -> Duration {
+        self.storm_ends_at.saturating_sub(now)
+    }
+
+    /// Returns what to add to a timeout after which a node dials further neighbors. While the fleet floods many records,
+    /// a late answer is more likely an overload than a failure, and every further link adds to that overload.
+    pub(super) fn get_timeout_extension(&self, now: Time) -> Duration {
+        self.get_churn_delay(now).min(MAX_CHURN_DELAY)
     }
 
     /// Admits a record, or returns the time at which to ask again.
@@ -76,11 +103,14 @@ impl RecordPacing {
         let (min_interval, max_interval) = INTERVAL_RANGE;
         let due_at = match (change.is_ready, change.is_withdrawal) {
             (true, true) => now,
-            (true, false) => *self.changed_at.get_or_insert(now) + self.get_churn_delay(now),
+            (true, false) => *self.changed_at.get_or_insert(now) + self.get_timeout_extension(now),
             (false, _) => self.issued_at + max_interval.min(INTERVAL_PER_JOINER * self.peak_joiner_count as u32),
         };
+        let storm_delay = self.get_storm_delay(now) / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
+        let due_at = if change.reports_death { due_at } else { due_at.max(self.issued_at + storm_delay) };
         if due_at > now {
-            return Err(due_at);
+            // The delays shrink as the backlogs drain.
+            return Err(due_at.min(now + MAX_CHURN_DELAY));
         }
         let interval =
             INTERVAL_PER_MEMBER * change.member_count as u32 / if change.is_hub { HUB_RATE_FACTOR } else { 1 };

@@ -10,6 +10,7 @@ use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
 use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
+use crate::durations::WITHDRAWAL_TIMEOUT;
 use crate::encoding::{count_encoded_bytes, hash_pair};
 use crate::environment::Environment;
 use crate::identity::dots::WriterId;
@@ -163,14 +164,15 @@ impl Topology {
         neighbors.any(|id| self.members.get(id).is_some_and(lacks_path) && !is_published(id))
     }
 
-    /// Returns when the last record becomes overdue, because it lists a link as working that is silent or withdrawn.
-    fn find_overdue_time(&self, cx: &Context<'_>) -> Time {
+    /// Iterates over the last record's neighbors, each with the time from which the record is overdue because it lists a link
+    /// as working that is silent or withdrawn.
+    fn iter_overdue_times<'a>(&'a self, cx: &'a Context<'_>) -> impl Iterator<Item = (NodeId, Time)> + Clone {
         let get_overdue_time = |link: &RecordLink| match cx.links.get_adjacencies().get(&link.id) {
             None => Time::ZERO,
             Some(_) if !link.is_working || cx.links.find_working_link(link.id).is_some() => NEVER,
             Some(adjacency) => adjacency.confirmed_at + MAX_UNPUBLISHED_SILENCE,
         };
-        self.members[cx.env.own_index].record.links.iter().map(get_overdue_time).min().unwrap_or(NEVER)
+        self.members[cx.env.own_index].record.links.iter().map(move |link| (link.id, get_overdue_time(link)))
     }
 
     /// Returns the notice to flood, if the record has changed and pacing admits it.
@@ -178,6 +180,7 @@ impl Topology {
         &mut self,
         cx: &mut Context<'_>,
         is_routable: impl Fn(OwnerIndex) -> bool,
+        get_lag: impl Fn(OwnerIndex) -> Option<Duration>,
     ) -> Option<Notice> {
         if !cx.state.is_joined() {
             return None;
@@ -191,7 +194,10 @@ impl Topology {
             })
             .collect();
         let (member_count, bypasses_rate_limit) = (self.members.len(), self.has_unpublished_path(cx, is_routable));
-        let (overdue_at, region_distance) = (self.find_overdue_time(cx), self.measure_region_distance(cx));
+        let overdue_at = self.iter_overdue_times(cx).map(|(_, time)| time).min().unwrap_or(NEVER);
+        let may_be_dead = |id| self.get_index(id).and_then(&get_lag).is_some_and(|lag| lag >= WITHDRAWAL_TIMEOUT);
+        let reports_death = self.iter_overdue_times(cx).any(|(id, time)| time <= cx.env.now && may_be_dead(id));
+        let region_distance = self.measure_region_distance(cx);
         let member = &mut self.members[cx.env.own_index];
         let OwnRecordState { is_outdated, pacing, .. } = &mut self.own_record;
         if !*is_outdated && links == member.record.links && region_distance == member.record.region_distance {
@@ -200,7 +206,7 @@ impl Topology {
         }
         let is_ready = cx.state.get_phase() == Phase::Ready;
         let is_withdrawal = cx.env.now >= overdue_at;
-        let change = RecordChange { is_ready, is_hub: self.peering.is_hub, is_withdrawal, member_count };
+        let change = RecordChange { is_ready, is_hub: self.peering.is_hub, is_withdrawal, reports_death, member_count };
         if !(*is_outdated || bypasses_rate_limit)
             && let Err(due_at) = pacing.admit_change(cx.env.now, change)
         {
@@ -263,7 +269,7 @@ impl Topology {
     }
 
     pub(crate) fn observe_flooded_record(&mut self, now: Time) {
-        self.own_record.pacing.observe_flooded_record(now);
+        self.own_record.pacing.observe_flooded_record(now, self.members.len());
     }
 
     /// Charges a new notice of `byte_count` bytes to the member that it describes. Sync delivers a deferred one later.

@@ -108,6 +108,11 @@ pub(super) struct HeartbeatLink {
     needs_echo: bool,
     /// The neighbor may have missed this node's request.
     needs_request: bool,
+    /// This round requests overdue heartbeats from the neighbor, and when the last such round began.
+    is_asked: bool,
+    asked_at: Millis,
+    /// The heartbeats with which the neighbor has replaced overdue ones. Each round halves it.
+    late_count: usize,
     /// A batch from a parent has arrived since the last regular packet.
     has_pending_batch: bool,
     sent_at: Millis,
@@ -131,6 +136,9 @@ impl HeartbeatLink {
             mismatched_regions: Vec::new(),
             needs_echo: true,
             needs_request: true,
+            is_asked: true,
+            asked_at: now,
+            late_count: 0,
             has_pending_batch: false,
             sent_at: now - ECHO_INTERVAL,
             polled_at: now,
@@ -161,6 +169,25 @@ impl HeartbeatLink {
 
     pub(super) fn handle_summary_request(&mut self, region: usize, roster: RosterId, positions: &[u8]) {
         self.summary_requests.insert(region, (roster, positions.into()));
+    }
+
+    pub(super) fn record_late_heartbeats(&mut self, count: usize) {
+        self.late_count += count;
+    }
+
+    pub(super) fn count_late_heartbeats(&self) -> usize {
+        self.late_count
+    }
+
+    pub(super) fn get_request_time(&self) -> Millis {
+        self.asked_at
+    }
+
+    pub(super) fn start_round(&mut self, now: Millis, is_asked: bool) {
+        (self.is_asked, self.late_count) = (is_asked, self.late_count / 2);
+        if is_asked {
+            self.asked_at = now;
+        }
     }
 
     pub(super) fn record_missing_summary(&mut self, region: usize) {
@@ -305,6 +332,7 @@ impl HeartbeatLink {
         }
         if self.clock.has_echo() && (poll.is_round || poll.has_overdue_grown || self.needs_request) {
             for (region, (roster, positions)) in table.rosters.iter().zip(poll.overdue).enumerate() {
+                let positions = if self.is_asked { positions.as_slice() } else { &[] };
                 if !positions.is_empty() || self.mismatched_regions.contains(&region) {
                     packer.push_section(HeartbeatSection::Request { roster: roster.id, positions }, positions.len());
                 }

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use zroute_table::{OwnerIndex, RegionIndex, STALE_TIMEOUT};
 
 use self::clock::{HeartbeatTime, Millis, to_millis, to_time};
@@ -53,6 +54,11 @@ const RECHECK_INTERVAL: Millis = 100;
 /// A proven heartbeat can take this long to follow a node's first packet. Meanwhile the node presumes those members alive
 /// that have only a claimed one. It routes to none of them before that member has answered.
 const CLAIM_PERIOD: Millis = MAX_AGE;
+/// The late heartbeats that a node requests in a round, summed over its links. When an overload delays all of them, every
+/// neighbor has slightly newer ones, and the replies of all would prolong that overload.
+const REQUEST_BUDGET: usize = 2048;
+/// The least number of links that a round asks.
+const MIN_ASKED_LINK_COUNT: usize = 3;
 
 const _: () = assert!(OVERDUE_AGE + to_millis(TOLERATED_PAUSE) < DEAD_AGE && RETURN_AGE < DEAD_AGE);
 const _: () = assert!(MAX_AGE + to_millis(STALE_TIMEOUT) < to_millis(DEATH_BOUND));
@@ -318,7 +324,7 @@ impl Heartbeats {
         is_from_parent: bool,
         packet: &HeartbeatPacket<'_>,
     ) -> bool {
-        let (now, mut has_return) = (to_millis(now), false);
+        let (now, mut has_return, mut late_count) = (to_millis(now), false, 0);
         let link = self.links.entry(connection).or_insert_with(|| HeartbeatLink::new(now));
         link.handle_timestamps(now, packet);
         let accepts_claims = now < *self.first_packet_at.get_or_insert(now) + CLAIM_PERIOD;
@@ -342,7 +348,8 @@ impl Heartbeats {
             let Some(clock) = link.get_packet_clock() else { continue };
             // Every batch has the sender's whole region, so one for each received packet would multiply at each level.
             self.has_parent_batch |= is_from_parent && !packet.is_continued;
-            let lacks_summary = self.table.merge_section(now, region, clock, section, |index, time| {
+            let lacks_summary = self.table.merge_section(now, region, clock, section, |index, time, previous_time| {
+                late_count += usize::from(previous_time + OVERDUE_AGE <= now);
                 if let HeartbeatTime::Claimed(alive_at) = time {
                     let Some(member) = self.members.get_mut(index).filter(|_| accepts_claims) else { return };
                     member.presumed_at = member.presumed_at.max(alive_at);
@@ -353,7 +360,26 @@ impl Heartbeats {
                 link.record_missing_summary(region);
             }
         }
+        link.record_late_heartbeats(late_count);
         has_return
+    }
+
+    /// Chooses the links on which the next round requests overdue heartbeats: all of them, unless many arrive late. Then
+    /// it keeps the one that has supplied most, and the others take turns.
+    fn select_asked_links(&mut self, now: Millis, connections: impl Iterator<Item = ConnectionId>) {
+        let late_count: usize = self.links.values().map(HeartbeatLink::count_late_heartbeats).sum();
+        let mut turns = Vec::from_iter(connections.filter_map(|connection| {
+            let link = self.links.get(&connection)?;
+            Some((link.get_request_time(), link.count_late_heartbeats(), connection))
+        }));
+        if let Some((request_time, ..)) = turns.iter_mut().max_by_key(|(_, late_count, _)| *late_count) {
+            *request_time = NO_HEARTBEAT;
+        }
+        turns.sort_unstable();
+        let skipped = turns.get(MIN_ASKED_LINK_COUNT.max(REQUEST_BUDGET / late_count.max(1))..).unwrap_or_default();
+        for (connection, link) in &mut self.links {
+            link.start_round(now, skipped.iter().all(|(.., other)| other != connection));
+        }
     }
 
     /// Recomputes the overdue positions. Returns whether any is new.
@@ -400,12 +426,13 @@ impl Heartbeats {
         links: impl Iterator<Item = (ConnectionId, LinkRole)>,
         mut send: impl FnMut(ConnectionId, &[u8]),
     ) -> Time {
-        let (now, slack) = (to_millis(now), to_millis(slack));
+        let (now, slack, links) = (to_millis(now), to_millis(slack), SmallVec::<[_; 16]>::from_iter(links));
         let (is_round, has_parent_batch) =
             (std::mem::take(&mut self.is_round), std::mem::take(&mut self.has_parent_batch));
         self.links.retain(|_, link| now < link.polled_at + MAX_AGE);
         if is_round {
             self.table.summaries.remove_expired_entries(now);
+            self.select_asked_links(now, links.iter().map(|(connection, _)| *connection));
         }
         self.repeat_summaries();
         let (excess_delay, delay) = merge_delays(now, self.links.values().map(|link| &link.delay));

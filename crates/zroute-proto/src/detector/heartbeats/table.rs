@@ -180,14 +180,14 @@ impl HeartbeatTable {
     /// Takes the newer heartbeats of a section whose times are proven. Returns whether it names a summary that this node
     /// lacks.
     ///
-    /// Calls `report` with the owner index and time of each, and of each claim for a member without a heartbeat.
+    /// Calls `report` with the owner index, time and previous time of each, and of each claim for a member without a heartbeat.
     pub(super) fn merge_section(
         &mut self,
         now: Millis,
         region: usize,
         clock: PacketClock<'_>,
         section: &HeartbeatSection<'_>,
-        mut report: impl FnMut(usize, HeartbeatTime),
+        mut report: impl FnMut(usize, HeartbeatTime, Millis),
     ) -> bool {
         let (roster, revision, mut lacks_summary) = (&self.rosters[region], self.revision + 1, false);
         let (mut has_new_time, mut has_new_summary) = (false, false);
@@ -202,12 +202,12 @@ impl HeartbeatTable {
             let previous_time = self.alive_times[index];
             match time {
                 _ if age == NO_AGE => {}
-                HeartbeatTime::Claimed(_) if previous_time == NO_HEARTBEAT => report(index, time),
+                HeartbeatTime::Claimed(_) if previous_time == NO_HEARTBEAT => report(index, time, previous_time),
                 HeartbeatTime::Claimed(_) => {}
                 HeartbeatTime::Proven(alive_at) => {
                     if alive_at > previous_time {
                         (self.alive_times[index], has_new_time) = (alive_at, true);
-                        report(index, time);
+                        report(index, time, previous_time);
                     }
                     has_new_summary |=
                         self.summaries.merge_summary(index, (tag, summary), (alive_at, previous_time), now, revision);
