@@ -143,6 +143,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// Returns since when this node has not needed the link.
+    pub(crate) fn get_unneeded_time(&self) -> Option<Time> {
+        self.unneeded_since
+    }
+
     pub(super) fn new(now: Time, dialed_address: Option<SocketAddr>, nonce: u32) -> Self {
         Self {
             peer: None,

@@ -245,11 +245,12 @@ impl LinkSet {
         self.links.get_mut(&connection).map(|link| &mut link.role)
     }
 
-    /// Records whether this node needs a link. Returns since when it has not.
-    pub(crate) fn set_needed(&mut self, now: Time, connection: ConnectionId, is_needed: bool) -> Option<Time> {
-        let link = self.links.get_mut(&connection)?;
-        link.unneeded_since = (!is_needed && now >= link.retained_until).then(|| link.unneeded_since.unwrap_or(now));
-        link.unneeded_since
+    /// Records whether this node needs a link.
+    pub(crate) fn set_needed(&mut self, now: Time, connection: ConnectionId, is_needed: bool) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.unneeded_since =
+                (!is_needed && now >= link.retained_until).then(|| link.unneeded_since.unwrap_or(now));
+        }
     }
 
     /// Makes a link count as needed until `end`.

@@ -10,6 +10,7 @@ mod records;
 mod region_distance;
 mod regions;
 mod relay_tree;
+mod release;
 mod removals;
 mod search;
 mod segments;

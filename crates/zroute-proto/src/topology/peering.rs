@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use zroute_table::RegionIndex;
 
 use super::dialing::{Dial, DialPurpose};
+use super::release::is_released;
 use super::{Context, RelayAdded, Topology};
 use crate::config::{Contacts, FloodingTopology};
 use crate::data::label::NodeId;
@@ -44,10 +44,6 @@ const SPARE_HUB_DELAY: Duration = millis(5000);
 const JOINER_HUB_DELAY: Duration = millis(1200);
 /// A substitute hub dials the nearest regions first, and one more region at this interval.
 const CROSS_DIAL_RAMP: Duration = millis(150);
-/// A new link is kept at least this long, so that the link map crosses it and the proper links can form.
-const MIN_LINK_AGE: Duration = millis(2000);
-/// Time for which neither end must need a link before it closes.
-const CLOSE_DELAY: Duration = millis(700);
 /// A link relays only from this age on. Younger ones belong to joining nodes, which fetch the table anyway.
 pub(super) const MIN_RELAY_LINK_AGE: Duration = millis(1500);
 /// Interval between two probes of dead members by all connected hubs together. Each probe in flight at a heal becomes a
@@ -176,7 +172,7 @@ impl Topology {
         wait: Duration,
         max_extra_dials: usize,
     ) -> Selection {
-        let wait = wait + self.own_record.pacing.get_timeout_extension(cx.env.now);
+        let wait = wait + self.own_record.pacing.get_churn_delay(cx.env.now);
         let working: Vec<NodeId> =
             candidates.iter().copied().filter(|id| cx.links.find_working_link(*id).is_some()).take(count).collect();
         let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { max_extra_dials } else { 0 };
@@ -217,7 +213,7 @@ impl Topology {
         let candidates = std::mem::take(&mut self.graph.uplink_candidates);
         let Selection { working, is_dialing } =
             self.select_neighbors(cx, network, &candidates, UPLINK_COUNT, REGION_DIAL_WAIT, MAX_EXTRA_DIALS);
-        let (peering, extension) = (&mut self.peering, self.own_record.pacing.get_timeout_extension(cx.env.now));
+        let (peering, extension) = (&mut self.peering, self.own_record.pacing.get_churn_delay(cx.env.now));
         if working.len() >= HUB_COUNT {
             (peering.hub_since, peering.short_since, peering.has_had_uplinks) = (None, None, true);
         } else {
@@ -323,14 +319,16 @@ impl Topology {
         let (near, mut new_relay) = (usize::from(cx.env.own_index.0), None);
         let describe_link = |(connection, link): (ConnectionId, &Link)| {
             let far = self.members.get_index(link.peer.filter(|peer| peer.direction == Direction::Across)?.id)?;
-            Some((connection, usize::from(far.0), link.opened_at, link.is_working))
+            Some((connection, usize::from(far.0), link.opened_at, link.is_working, is_released(link, cx.env.now)))
         };
-        for (connection, far, opened_at, is_working) in cx.links.iter().filter_map(describe_link).collect::<Vec<_>>() {
+        for (connection, far, opened_at, is_working, is_released) in
+            cx.links.iter().filter_map(describe_link).collect::<Vec<_>>()
+        {
             let Some(role) = cx.links.get_role_mut(connection) else { continue };
             let segments = self.graph.get_segments();
             role.carries_bulk = segments.is_bulk_link(near, far);
             role.is_sole = segments.is_sole_link(near, far);
-            role.is_spare = segments.is_spare_link(near, far);
+            role.is_spare = segments.is_spare_link(near, far) || is_released;
             if cx.env.now < opened_at + MIN_RELAY_LINK_AGE {
                 self.peering.has_pending_roles = true;
                 continue;
@@ -343,36 +341,5 @@ impl Topology {
             role.relayed_segments = relayed_segments;
         }
         new_relay
-    }
-
-    fn close_unneeded_links(&mut self, cx: &mut Context<'_>, selected: &[NodeId]) {
-        let (now, mut unneeded) = (cx.env.now, Vec::<ConnectionId>::new());
-        // The records that list a link's replacement must come before those that drop the link.
-        let close_delay = CLOSE_DELAY + 3 * self.own_record.pacing.get_churn_delay(now);
-        for connection in cx.links.iter().map(|(connection, _)| connection).collect::<SmallVec<[_; 16]>>() {
-            let link = &cx.links[connection];
-            let Some(peer) = link.peer else { continue };
-            let is_essential = || match (peer.direction, self.members.get_index(peer.id)) {
-                (Direction::Across, Some(far)) => {
-                    self.graph.get_segments().is_essential_link(cx.env.own_index.0.into(), far.0.into())
-                }
-                (Direction::Across, None) => false,
-                _ => link.replay_from.is_some() || (peer.is_joined && peer.root != cx.links.get_root()),
-            };
-            let is_needed = selected.contains(&peer.id)
-                || now < link.opened_at + MIN_LINK_AGE
-                || cx.state.get_phase() != Phase::Ready
-                || is_essential();
-            let is_closable = !peer.needs_link && link.is_working;
-            if cx.links.set_needed(now, connection, is_needed).is_some_and(|since| now >= since + close_delay)
-                && is_closable
-            {
-                unneeded.push(connection);
-            }
-        }
-        unneeded.into_iter().for_each(|connection| cx.links.close_link(cx.env, connection));
-        if cx.links.set_selected(selected) {
-            self.schedule_own_record(cx);
-        }
     }
 }

@@ -83,19 +83,14 @@ impl RecordPacing {
         self.peak_joiner_count
     }
 
-    /// Returns for how long a change of links should wait because of the fleet's rate of records.
-    pub(super) fn get_churn_delay(&self, now: Time) -> Duration {
-        self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG).max(self.get_storm_delay(now))
-    }
-
     fn get_storm_delay(&self, now: Time) -> Duration {
         self.storm_ends_at.saturating_sub(now)
     }
 
-    /// Returns what to add to a timeout after which a node dials further neighbors. While the fleet floods many records,
-    /// a late answer is more likely an overload than a failure, and every further link adds to that overload.
-    pub(super) fn get_timeout_extension(&self, now: Time) -> Duration {
-        self.get_churn_delay(now).min(MAX_CHURN_DELAY)
+    /// Returns for how long a change of links waits because of the fleet's rate of records. It also extends the timeouts after
+    /// which a node dials further neighbors: a late answer is then more likely an overload than a failure.
+    pub(super) fn get_churn_delay(&self, now: Time) -> Duration {
+        self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG).max(self.get_storm_delay(now)).min(MAX_CHURN_DELAY)
     }
 
     /// Admits a record, or returns the time at which to ask again.
@@ -103,7 +98,7 @@ impl RecordPacing {
         let (min_interval, max_interval) = INTERVAL_RANGE;
         let due_at = match (change.is_ready, change.is_withdrawal) {
             (true, true) => now,
-            (true, false) => *self.changed_at.get_or_insert(now) + self.get_timeout_extension(now),
+            (true, false) => *self.changed_at.get_or_insert(now) + self.get_churn_delay(now),
             (false, _) => self.issued_at + max_interval.min(INTERVAL_PER_JOINER * self.peak_joiner_count as u32),
         };
         let storm_delay = self.get_storm_delay(now) / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
@@ -134,11 +129,11 @@ mod tests {
 
     const NOW: Time = millis(60_000);
     const READY: RecordChange =
-        RecordChange { is_ready: true, is_hub: false, is_withdrawal: false, member_count: 3000 };
+        RecordChange { is_ready: true, is_hub: false, is_withdrawal: false, reports_death: false, member_count: 3000 };
 
     fn create_pacing(record_count: usize, joiner_count: usize) -> RecordPacing {
         let mut pacing = RecordPacing::default();
-        (0..record_count).for_each(|_| pacing.observe_flooded_record(NOW));
+        (0..record_count).for_each(|_| pacing.observe_flooded_record(NOW, 1_000_000));
         pacing.observe_joiners(joiner_count);
         pacing.clear_change(Some(NOW));
         pacing
@@ -149,7 +144,7 @@ mod tests {
         assert_eq!(create_pacing(500, 3000).admit_change(NOW, READY), Ok(()));
         let mut pacing = create_pacing(100_000, 0);
         assert_eq!(pacing.admit_change(NOW, READY), Err(NOW + MAX_CHURN_DELAY));
-        (0..100_000).for_each(|_| pacing.observe_flooded_record(NOW + MAX_CHURN_DELAY));
+        (0..100_000).for_each(|_| pacing.observe_flooded_record(NOW + MAX_CHURN_DELAY, 1_000_000));
         assert_eq!(pacing.admit_change(NOW + MAX_CHURN_DELAY, READY), Ok(()));
     }
 
@@ -159,6 +154,18 @@ mod tests {
         (0..BURST).for_each(|_| assert_eq!(pacing.admit_change(NOW, READY), Ok(())));
         assert_eq!(pacing.admit_change(NOW, READY), Err(NOW + millis(6000)));
         assert_eq!(pacing.admit_change(NOW, RecordChange { is_withdrawal: true, ..READY }), Ok(()));
+    }
+
+    #[test]
+    fn a_storm_of_records_delays_all_but_the_report_of_a_death() {
+        let mut pacing = create_pacing(0, 0);
+        let withdrawal = RecordChange { is_withdrawal: true, ..READY };
+        (0..12_000).for_each(|_| pacing.observe_flooded_record(NOW, 3000));
+        assert_eq!(pacing.admit_change(NOW, withdrawal), Ok(()), "a cold start needs four records of each member");
+        (0..12_000).for_each(|_| pacing.observe_flooded_record(NOW, 3000));
+        assert!(pacing.admit_change(NOW + millis(14_000), withdrawal).is_err());
+        assert_eq!(pacing.admit_change(NOW, RecordChange { reports_death: true, ..withdrawal }), Ok(()));
+        assert_eq!(pacing.admit_change(NOW + millis(15_000), withdrawal), Ok(()));
     }
 
     #[test]
