@@ -243,7 +243,7 @@ impl Fixture {
     pub(crate) fn publish_links(&mut self) -> Option<Notice> {
         let cx =
             &mut crate::topology::Context { env: &mut self.env, state: LifecycleState::Fresh, links: &mut self.links };
-        let notice = self.topology.issue_own_record(cx, |_| true);
+        let notice = self.topology.issue_own_record(cx, |_| true, |_| None);
         self.topology.update_graph(&mut self.env);
         notice
     }
