@@ -245,11 +245,14 @@ impl LinkSet {
         self.links.get_mut(&connection).map(|link| &mut link.role)
     }
 
-    /// Records whether this node needs a link.
-    pub(crate) fn set_needed(&mut self, now: Time, connection: ConnectionId, is_needed: bool) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.unneeded_since =
-                (!is_needed && now >= link.retained_until).then(|| link.unneeded_since.unwrap_or(now));
+    /// Records whether this node needs a link, and tells the neighbor of a change.
+    pub(crate) fn set_needed(&mut self, env: &mut Environment, connection: ConnectionId, is_needed: bool) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        let is_unneeded = !is_needed && env.now >= link.retained_until;
+        if is_unneeded != link.unneeded_since.is_some() {
+            link.unneeded_since = is_unneeded.then_some(env.now);
+            link.request_hello(Duration::ZERO);
+            env.timers.schedule(Timer::Links, env.now);
         }
     }
 

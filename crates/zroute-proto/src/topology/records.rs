@@ -8,7 +8,7 @@ use zroute_table::OwnerIndex;
 
 use super::link_map::{MAX_SMALL_RECORD_LINKS, Member};
 use super::record_pacing::{RecordChange, RecordPacing};
-use super::release::is_released;
+use super::release::is_neighbor_released;
 use super::{Context, Topology};
 use crate::data::label::{NodeId, is_label};
 use crate::durations::WITHDRAWAL_TIMEOUT;
@@ -166,10 +166,11 @@ impl Topology {
     }
 
     /// Iterates over the last record's neighbors, each with the time from which the record is overdue because it lists a link
-    /// as working that is silent or withdrawn.
+    /// as working that is silent, released or withdrawn.
     fn iter_overdue_times<'a>(&'a self, cx: &'a Context<'_>) -> impl Iterator<Item = (NodeId, Time)> + Clone {
         let get_overdue_time = |link: &RecordLink| match cx.links.get_adjacencies().get(&link.id) {
             None => Time::ZERO,
+            Some(_) if is_neighbor_released(cx, link.id) => Time::ZERO,
             Some(_) if !link.is_working || cx.links.find_working_link(link.id).is_some() => NEVER,
             Some(adjacency) => adjacency.confirmed_at + MAX_UNPUBLISHED_SILENCE,
         };
@@ -186,16 +187,19 @@ impl Topology {
         if !cx.state.is_joined() {
             return None;
         }
-        let is_kept = |id| !cx.links.find_working_link(id).is_some_and(|link| is_released(&cx.links[link], cx.env.now));
-        let links: Vec<RecordLink> =
-            (cx.links.get_adjacencies().iter().filter(|(id, _)| is_kept(**id)).take(MAX_RECORD_LINKS))
-                .map(|(&id, adjacency)| RecordLink {
-                    id,
-                    rtt_ms: adjacency.rtt_ms,
-                    is_working: cx.links.find_working_link(id).is_some(),
-                    is_selected: adjacency.is_selected,
-                })
-                .collect();
+        let links: Vec<RecordLink> = (cx
+            .links
+            .get_adjacencies()
+            .iter()
+            .filter(|(id, _)| !is_neighbor_released(cx, **id))
+            .take(MAX_RECORD_LINKS))
+        .map(|(&id, adjacency)| RecordLink {
+            id,
+            rtt_ms: adjacency.rtt_ms,
+            is_working: cx.links.find_working_link(id).is_some(),
+            is_selected: adjacency.is_selected,
+        })
+        .collect();
         let (member_count, bypasses_rate_limit) = (self.members.len(), self.has_unpublished_path(cx, is_routable));
         let overdue_at = self.iter_overdue_times(cx).map(|(_, time)| time).min().unwrap_or(NEVER);
         let may_be_dead = |id| self.get_index(id).and_then(&get_lag).is_some_and(|lag| lag >= WITHDRAWAL_TIMEOUT);

@@ -11,7 +11,7 @@ use super::{Context, Topology};
 use crate::data::label::NodeId;
 use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
-use crate::timers::{Time, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::Phase;
 
 /// A new link is kept at least this long, so that the link map crosses it and the proper links can form.
@@ -24,6 +24,10 @@ pub(super) fn is_released(link: &Link, now: Time) -> bool {
     link.is_working
         && link.peer.is_some_and(|peer| !peer.needs_link)
         && link.get_unneeded_time().is_some_and(|since| now >= since + RELEASE_DELAY)
+}
+
+pub(super) fn is_neighbor_released(cx: &Context<'_>, id: NodeId) -> bool {
+    cx.links.find_working_link(id).is_some_and(|connection| is_released(&cx.links[connection], cx.env.now))
 }
 
 impl Topology {
@@ -61,7 +65,9 @@ impl Topology {
                 || !can_release_links
                 || (is_adjacent && index.is_some_and(|index| !self.graph.has_working_path(index)))
                 || is_essential();
-            cx.links.set_needed(now, connection, is_needed);
+            cx.links.set_needed(cx.env, connection, is_needed);
+            let release_time = cx.links[connection].get_unneeded_time().map(|since| since + RELEASE_DELAY);
+            cx.env.timers.schedule(Timer::Peering, release_time.filter(|time| *time > now).unwrap_or(NEVER));
             let (is_released, is_listed) =
                 (is_released(&cx.links[connection], now), self.is_link_listed(cx.env.id, peer.id));
             is_record_outdated |= is_adjacent && is_released == is_listed;
