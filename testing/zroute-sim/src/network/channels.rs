@@ -139,6 +139,9 @@ impl VirtualNetwork {
         }
         let byte_count = (length / packet_count + PACKET_OVERHEAD_BYTES) * transmitted_count;
         self.count_traffic(source, destination, transmitted_count, byte_count);
+        if self.topology.get_region(source) != self.topology.get_region(destination) {
+            self.ports[destination].traffic.cross_region_message_byte_count += byte_count as u64;
+        }
 
         let is_local = self.topology.get_region(source) == self.topology.get_region(destination);
         let bits_per_second = if is_local { LOCAL_BITS_PER_SECOND } else { CROSS_REGION_BITS_PER_SECOND };

@@ -89,6 +89,8 @@ pub struct Traffic {
     pub byte_count: u64,
     /// Bytes received from other regions.
     pub cross_region_byte_count: u64,
+    /// The part of those on the reliable channels, which carry all fetched rows.
+    pub cross_region_message_byte_count: u64,
     /// Connection attempts.
     pub dial_count: u64,
 }

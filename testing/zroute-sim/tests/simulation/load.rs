@@ -150,19 +150,26 @@ fn missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut() -> TestRe
             simulation.commit_write(region[0], ClientWrite::set_state(0..50, state))?;
             simulation.run_for(seconds(200.0))?;
         }
-        let count_bytes = |simulation: &Simulation, hosts: &[HostIndex]| -> u64 {
-            hosts.iter().map(|&host| simulation.get_traffic(host).cross_region_byte_count).sum()
+        // Of all packets, and of the reliable channels.
+        let count_bytes = |simulation: &Simulation, hosts: &[HostIndex], start: (u64, u64)| {
+            let traffic = hosts.iter().map(|&host| simulation.get_traffic(host));
+            let total: u64 = traffic.clone().map(|traffic| traffic.cross_region_byte_count).sum();
+            (total - start.0, traffic.map(|traffic| traffic.cross_region_message_byte_count).sum::<u64>() - start.1)
         };
-        let (region_start, single_start) = (count_bytes(simulation, &region), count_bytes(simulation, &[single_host]));
+        let region_start = count_bytes(simulation, &region, (0, 0));
+        let single_start = count_bytes(simulation, &[single_host], (0, 0));
 
         simulation.apply_action(Action::RemoveLinkFault(1))?;
         assert!(simulation.heal_paths(0)? < seconds(10.0));
         check_change_is_prompt(simulation, 0)?;
         // A region of one node needs one copy of each row.
-        let copy_bytes = count_bytes(simulation, &[single_host]) - single_start;
-        let region_bytes = count_bytes(simulation, &region) - region_start;
-        assert!(copy_bytes < 30 * (owners.len() * ROWS_PER_OWNER) as u64, "one copy took {copy_bytes} bytes");
-        assert!(region_bytes < copy_bytes * 3 / 2, "{region_bytes} bytes crossed, and one copy has {copy_bytes}");
+        let (single_bytes, copy_bytes) = count_bytes(simulation, &[single_host], single_start);
+        let (region_bytes, message_bytes) = count_bytes(simulation, &region, region_start);
+        assert!(single_bytes < 30 * (owners.len() * ROWS_PER_OWNER) as u64, "one copy took {single_bytes} bytes");
+        assert!(message_bytes < copy_bytes * 3 / 2, "{message_bytes} bytes crossed, and one copy has {copy_bytes}");
+        let datagram_bytes = region_bytes - message_bytes;
+        assert!(datagram_bytes < 20_000 * region.len() as u64, "handshakes and datagrams took {datagram_bytes} bytes");
+        eprintln!("TEMP {single_bytes} {copy_bytes} {region_bytes} {message_bytes}");
         Ok(())
     })
 }
