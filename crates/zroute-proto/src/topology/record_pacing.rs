@@ -101,11 +101,13 @@ impl RecordPacing {
             (true, false) => *self.changed_at.get_or_insert(now) + self.get_churn_delay(now),
             (false, _) => self.issued_at + max_interval.min(INTERVAL_PER_JOINER * self.peak_joiner_count as u32),
         };
-        let storm_delay = self.get_storm_delay(now) / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
-        let due_at = if change.reports_death { due_at } else { due_at.max(self.issued_at + storm_delay) };
         if due_at > now {
-            // The delays shrink as the backlogs drain.
-            return Err(due_at.min(now + MAX_CHURN_DELAY));
+            return Err(due_at);
+        }
+        let due_at = self.issued_at + self.get_storm_delay(now) / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
+        if due_at > now && !change.reports_death {
+            // The delay shrinks as the backlog drains, and the neighbor's lag grows.
+            return Err(due_at.min(now + SILENCE_TIMEOUT));
         }
         let interval =
             INTERVAL_PER_MEMBER * change.member_count as u32 / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
