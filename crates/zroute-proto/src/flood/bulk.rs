@@ -7,15 +7,16 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::adoption::add_adoption_prefix;
+use super::bulk_packs::PackCache;
 use super::offers::OFFER_DELAY;
 use super::path::{Path, Role};
 use super::{Context, Flooder};
-use crate::encoding::{HashMap, encode_into, get_checksum, to_bytes};
+use crate::encoding::{HashMap, get_checksum};
 use crate::link::Link;
 use crate::network::{Channel, ConnectionId, Network};
 use crate::state::Class;
 use crate::timers::{Time, Timer, millis};
-use crate::wire::{ItemId, fits_pack, pack_items};
+use crate::wire::ItemId;
 
 /// Bytes of one owner, and of all, beyond which a link's queue takes no further transaction.
 const MAX_OWNER_QUEUE_BYTES: usize = 8 << 20;
@@ -90,12 +91,8 @@ impl BulkQueue {
     }
 
     /// Takes the next item, or a pack of the next ones if they are small.
-    fn pop_message(&mut self) -> Option<Bytes> {
-        let mut items = Vec::new();
-        while self.peek().is_some_and(|item| fits_pack(item, items.len())) {
-            items = encode_into(items, &to_bytes(&self.pop()?));
-        }
-        if items.is_empty() { self.pop() } else { Some(pack_items(&items)) }
+    fn pop_message(&mut self, packs: &mut PackCache) -> Option<Bytes> {
+        packs.take_pack(|fits| self.peek().is_some_and(|item| fits(item)).then(|| self.pop())?).or_else(|| self.pop())
     }
 }
 
@@ -160,13 +157,24 @@ impl Flooder {
         cx.env.timers.schedule(Timer::BulkExpiry, deadline.min(self.duplicates.partial.remove_expired(cx.env.now)));
     }
 
+    fn has_queued_bulk_items(&self) -> bool {
+        self.bulk_queues.values().any(|bulk_queue| !bulk_queue.turns.is_empty())
+    }
+
+    /// Lets the links that have queued all `items` of a received bulk `pack` send that, instead of compressing them again.
+    pub(crate) fn keep_bulk_pack(&mut self, pack: &Bytes, items: &[u8]) {
+        if self.has_queued_bulk_items() {
+            self.bulk_packs.insert_received(pack, items);
+        }
+    }
+
     pub(crate) fn send_bulk_transactions(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
         let now = cx.env.now;
         for (&connection, bulk_queue) in
             self.bulk_queues.iter_mut().filter(|(_, bulk_queue)| !bulk_queue.turns.is_empty())
         {
             while network.get_queued_bytes(connection, Channel::Bulk) < TRANSPORT_QUEUE_BYTES
-                && let Some(message) = bulk_queue.pop_message()
+                && let Some(message) = bulk_queue.pop_message(&mut self.bulk_packs)
             {
                 network.send_message(connection, Channel::Bulk, message);
                 if let Some(backlog) = &mut bulk_queue.backlog {
@@ -182,6 +190,9 @@ impl Flooder {
             if cx.links.get(connection).is_some_and(Link::is_in_region) {
                 bulk_queue.backlog.get_or_insert(LocalBacklog { started_at: now, priority_until: now });
             }
+        }
+        if !self.has_queued_bulk_items() {
+            self.bulk_packs = PackCache::default();
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod bulk;
+mod bulk_packs;
 #[cfg(test)]
 mod delta_tests;
 mod duplicates;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use zroute_table::OwnerIndex;
 
 use self::bulk::BulkQueue;
+use self::bulk_packs::PackCache;
 use self::duplicates::DuplicateTransactions;
 use self::offers::Offers;
 use self::omissions::RecentRows;
@@ -69,6 +71,7 @@ pub(crate) struct Flooder {
     needs_whole_rows_until: Time,
     /// One for each link, and for each standby link that has had a subscription.
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
+    bulk_packs: PackCache,
     offers: Offers,
     partial: PartialTransactions,
     duplicates: DuplicateTransactions,

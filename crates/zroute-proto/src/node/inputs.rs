@@ -79,7 +79,9 @@ impl Node {
         }
         self.env.counters.received_message_bytes += message.len() as u64;
         if channel == Channel::Bulk && message.first() == Some(&PACK_KIND) {
-            self.handle_pack(connection, &message, Self::handle_packed_bulk_item);
+            if let Some(items) = self.handle_pack(connection, &message, Self::handle_packed_bulk_item) {
+                self.flooder.keep_bulk_pack(&message, &items);
+            }
         } else if channel == Channel::Bulk {
             self.handle_flooded_item(connection, &message, Class::Bulk);
         } else if self.links.admit_message(&mut self.env, connection) {
@@ -123,7 +125,7 @@ impl Node {
                 }
                 Ok(item) => match self.links.reassemble_item(&mut self.env, connection, Bytes::copy_from_slice(item)) {
                     Some(item) if item.first() == Some(&PACK_KIND) => {
-                        self.handle_pack(connection, &item, Self::handle_live_item)
+                        self.handle_pack(connection, &item, Self::handle_live_item);
                     }
                     Some(item) => self.handle_live_item(connection, &item),
                     None => {}
@@ -134,23 +136,22 @@ impl Node {
         }
     }
 
+    /// Returns the items of a well-formed pack.
     fn handle_pack(
         &mut self,
         connection: ConnectionId,
         pack: &Bytes,
         handle_item: fn(&mut Self, ConnectionId, &Bytes),
-    ) {
+    ) -> Option<Bytes> {
         let result = unpack_items(pack).and_then(|items| {
             self.with_flooder(|flooder, cx| flooder.prefetch_items(cx, &items));
             for item in split_items(&items) {
                 handle_item(self, connection, &items.slice_ref(item?));
                 self.dispatch_events();
             }
-            Ok(())
+            Ok(items)
         });
-        if let Err(error) = result {
-            self.links.reject_from_link(&mut self.env, connection, error, pack);
-        }
+        result.map_err(|error| self.links.reject_from_link(&mut self.env, connection, error, pack)).ok()
     }
 
     fn handle_packed_bulk_item(&mut self, connection: ConnectionId, item: &Bytes) {

@@ -1,6 +1,6 @@
 //! Compression of many small items into one, so that a change gets cheaper as the load rises.
 //!
-//! A pack lasts for one hop. Each node packs only what it has validated, so an invalid item still stops at the first.
+//! Each node packs, or relays in a pack, only what it has validated, so an invalid item still stops at the first.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
