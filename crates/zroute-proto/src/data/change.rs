@@ -152,6 +152,11 @@ impl<'a> Change<'a> {
         Some(Row { id, app, address, state, weight, metadata, health, version, writer_id, standing, checksum })
     }
 
+    /// Returns whether the change writes a row with a lease, a check or a verdict.
+    pub(crate) fn has_health(&self) -> bool {
+        self.content.is_some_and(|content| !content.health.is_empty())
+    }
+
     /// Returns whether the change writes a row that is running and healthy.
     pub(crate) fn is_routable(&self) -> bool {
         self.content.is_some_and(|content| {

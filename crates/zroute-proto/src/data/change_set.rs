@@ -10,9 +10,11 @@ use serde::Serialize;
 use zroute_table::State;
 
 use super::change::{Change, ChangeIter, Content, InvalidChange, validate_changes};
+use super::compression::BlockWriter;
 use super::health::{Check, Health};
 use super::hosts_and_ports::append_trailer;
 use super::label::{is_label, parse_label};
+use super::rope::Rope;
 use crate::encoding::encode_into;
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
 
@@ -21,12 +23,21 @@ use crate::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES};
 pub struct ChangeSet {
     pub(crate) encoded: Arc<Vec<u8>>,
     pub(crate) change_count: usize,
+    /// Some change has a lease or a check.
+    pub(super) has_health: bool,
+    /// The first frames of `encoded`, if the driver has compressed them.
+    pub(super) compressed_prefix: Option<Arc<BlockWriter>>,
 }
 
 impl ChangeSet {
     /// Iterates over the changes in the order in which they were added.
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         ChangeIter(&self.encoded)
+    }
+
+    /// Returns whether any change has a lease or a check.
+    pub fn has_health(&self) -> bool {
+        self.has_health
     }
 
     /// Returns a copy in which each upsert has the result of `find_metadata` for its id, if any: that of a stored row.
@@ -44,8 +55,24 @@ impl ChangeSet {
 
     /// Adds a change that is known to be valid and to have a new id.
     pub(crate) fn push(&mut self, change: &Change<'_>) {
-        change.encode(Arc::make_mut(&mut self.encoded));
+        change.encode(self.get_encoding_mut());
         self.change_count += 1;
+        self.has_health |= change.has_health();
+    }
+
+    pub(super) fn get_encoding_mut(&mut self) -> &mut Vec<u8> {
+        self.compressed_prefix = None;
+        Arc::make_mut(&mut self.encoded)
+    }
+
+    /// Returns the frames that the driver has compressed, if `planned` begins with the changes that they hold.
+    pub(crate) fn reuse_frames(&self, planned: &Rope) -> Option<BlockWriter> {
+        let prefix = self.compressed_prefix.as_deref()?;
+        let mut expected = &self.encoded[..prefix.count_read_bytes()];
+        let is_equal = |slice: &[u8]| {
+            expected.split_off(..slice.len()).is_some_and(|other| std::ptr::eq(slice, other) || slice == other)
+        };
+        (planned.iter_slices(0..prefix.count_read_bytes()).all(is_equal) && expected.is_empty()).then(|| prefix.clone())
     }
 
     /// Returns the encoding without a copy.
@@ -105,13 +132,19 @@ pub(crate) fn check_address_is_specified(index: usize, address: SocketAddr) -> R
 /// Collects changes. Ids and app names are folded to lower case.
 #[derive(Debug, Default)]
 pub struct ChangeSetBuilder {
-    encoded: Vec<u8>,
-    change_count: usize,
+    pub(super) encoded: Vec<u8>,
+    pub(super) change_count: usize,
+    pub(super) has_health: bool,
     /// Reused for the encoded metadata of each upsert.
     metadata_buffer: Vec<u8>,
 }
 
 impl ChangeSetBuilder {
+    /// Returns a builder with memory for an encoding of `byte_count` bytes.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { encoded: Vec::with_capacity(byte_count), ..Self::default() }
+    }
+
     /// Like [`Self::push_row`], for a row without hosts, ports, a lease or a check.
     pub fn push_upsert(
         &mut self,
@@ -178,8 +211,9 @@ impl ChangeSetBuilder {
 
     /// Validates the changes as a whole.
     pub fn finish(self) -> Result<ChangeSet, InvalidChange> {
-        validate_changes(&self.encoded, self.change_count)?;
-        Ok(ChangeSet { encoded: self.encoded.into(), change_count: self.change_count })
+        let Self { encoded, change_count, has_health, .. } = self;
+        validate_changes(&encoded, change_count)?;
+        Ok(ChangeSet { encoded: encoded.into(), change_count, has_health, compressed_prefix: None })
     }
 
     fn parse_field<'a>(&self, field: &'static str, text: &'a str) -> Result<Cow<'a, str>, InvalidChange> {
@@ -192,6 +226,7 @@ impl ChangeSetBuilder {
     fn push(&mut self, change: &Change<'_>) -> Result<(), InvalidChange> {
         change.encode(&mut self.encoded);
         self.change_count += 1;
+        self.has_health |= change.has_health();
         if is_within_limits(self.change_count, self.encoded.len()) {
             return Ok(());
         }

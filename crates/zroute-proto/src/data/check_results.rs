@@ -1,7 +1,5 @@
 //! Adds the owner's check results to a large write in its own buffer, so that the plan can share that buffer.
 
-use std::sync::Arc;
-
 use super::change::{Change, ChangeIter, Content};
 use super::change_set::ChangeSet;
 use super::health::{CheckFailure, Health};
@@ -34,7 +32,7 @@ impl ChangeSet {
             return;
         }
         // Each change grows, so moving the last one first overwrites none that has yet to move.
-        let encoded = Arc::make_mut(&mut self.encoded);
+        let encoded = self.get_encoding_mut();
         let mut unmoved_end = encoded.len();
         encoded.resize(unmoved_end + shift, 0);
         for (range, failure) in patches.into_iter().rev() {

@@ -17,6 +17,7 @@ use super::rope::Rope;
 use super::zstd_frame::{compress_bytes, compress_bytes_quickly, decompress_into, report_failure};
 use crate::encoding::{encode_into, to_bytes};
 use crate::limits::MIN_COMPRESSED_CHANGE_BYTES;
+use crate::parallel::map_in_parallel;
 use crate::rejection::{InputError, RejectionReason};
 
 /// Smaller blocks are stored as they are, because they fit in one packet anyway.
@@ -56,7 +57,7 @@ pub(crate) fn append_item_block(output: Vec<u8>, items: &[u8]) -> Vec<u8> {
 }
 
 /// What the rest of a block is expected to hold. It affects only the compressed size.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Layout {
     Bytes,
     /// Any bytes, for which time matters more than size.
@@ -95,7 +96,7 @@ impl RawContent for Rope {
 }
 
 /// Compresses a block, by default of changes, one frame at a time. Every call must pass the same `raw`.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct BlockWriter {
     frames: Vec<u8>,
     raw_offset: usize,
@@ -111,6 +112,30 @@ impl Default for BlockWriter {
 impl BlockWriter {
     fn new(layout: Layout) -> Self {
         Self { frames: Vec::new(), raw_offset: 0, layout }
+    }
+
+    /// Compresses the full frames in the first `max_bytes` of `changes`, as that many calls of [`Self::compress_frame`] would.
+    pub(super) fn compress_prefix(changes: &[u8], max_bytes: usize, thread_count: usize) -> Self {
+        let mut rest = changes;
+        let create_writer = |frame_index| {
+            let raw_offset = frame_index * FRAME_BYTES;
+            while changes.len() - rest.len() < raw_offset {
+                rest = skip_changes(rest, 1)?;
+            }
+            Some(Self { frames: Vec::new(), raw_offset, layout: Layout::Changes(changes.len() - rest.len()) })
+        };
+        let writers = (0..changes.len().min(max_bytes) / FRAME_BYTES).map_while(create_writer).collect();
+        let writers = map_in_parallel(writers, thread_count, |mut writer: Self| {
+            writer.compress_frame(changes);
+            writer
+        });
+        let frames = Vec::from_iter(writers.iter().map(|writer| writer.frames.as_slice())).concat();
+        Self { frames, ..writers.into_iter().next_back().unwrap_or_default() }
+    }
+
+    /// Returns the length of the content on which the frames so far depend. It ends with a whole change.
+    pub(crate) fn count_read_bytes(&self) -> usize {
+        if let Layout::Changes(change_offset) = self.layout { change_offset } else { self.raw_offset }
     }
 
     /// Returns the frame of `chunk`, which is the part of `raw` at `raw_offset`.

@@ -4,6 +4,7 @@ pub(crate) mod actor;
 pub(crate) mod change;
 mod change_columns;
 pub(crate) mod change_history;
+pub(crate) mod change_pieces;
 pub(crate) mod change_set;
 mod check_results;
 mod columns;

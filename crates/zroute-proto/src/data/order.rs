@@ -3,9 +3,11 @@
 //! Every node applies a transaction in slices, and each slice copies the index nodes that it changes. In the order of
 //! [`compute_id_rank`], the slices of one app change disjoint nodes. One sort at the owner saves each node the copies.
 
+use std::num::NonZero;
 use std::ops::Range;
-use std::sync::Arc;
 
+use smallvec::{SmallVec, smallvec};
+use xxhash_rust::xxh3::xxh3_64;
 use zroute_table::{ID_RANK_COUNT, compute_id_rank};
 
 use super::change::{Change, ChangeIter};
@@ -24,41 +26,66 @@ pub(crate) fn locate_changes(encoded: &[u8]) -> impl Iterator<Item = (Change<'_>
     })
 }
 
-/// Returns the ranges of the runs of upserts of one app that are longer than a slice.
-fn find_long_runs(encoded: &[u8]) -> Vec<Range<usize>> {
-    let (mut runs, mut run_app, mut run_start, mut run_length) = (Vec::<Range<usize>>::new(), None, 0, 0);
-    for (change, range) in locate_changes(encoded) {
-        // The planner may refuse an unspecified address, and then names the change by its index.
-        let content = change.content.filter(|content| check_address_is_specified(0, content.address).is_ok());
-        let app = content.map(|content| content.app);
-        if app.is_none() || app != run_app || range.end - run_start > MAX_RUN_BYTES {
-            (run_app, run_start, run_length) = (app, range.start, 0);
-        }
-        run_length += 1;
-        if run_length > MAX_ATOMIC_CHANGES {
-            runs.pop_if(|run| run.start == run_start);
-            runs.push(run_start..range.end);
-        }
-    }
-    runs
+/// What the sort needs of one change.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SortKey {
+    /// It is `None` for a change that keeps its position. A collision only joins the runs of two apps.
+    app_hash: Option<NonZero<u32>>,
+    /// Routable rows come first, so that no slice stops an instance before its replacement is routed.
+    bucket: u16,
+    length: u32,
 }
 
-/// Returns `encoded` after a stable counting sort. Routable rows come first, so that no slice stops an instance before
-/// its replacement is routed.
-fn sort_run(encoded: &[u8]) -> Vec<u8> {
-    let (mut offsets, mut entries) = (vec![0; 2 * ID_RANK_COUNT + 1], Vec::new());
-    for (change, range) in locate_changes(encoded) {
-        let bucket = usize::from(!change.is_routable()) * ID_RANK_COUNT + compute_id_rank(change.id);
-        offsets[bucket + 1] += range.len();
-        entries.push((bucket as u16, range.len() as u16));
-    }
-    (1..offsets.len()).for_each(|bucket| offsets[bucket] += offsets[bucket - 1]);
-    let (mut output, mut rest) = (vec![0; encoded.len()], encoded);
-    for (bucket, length) in entries {
-        let (offset, change);
-        (offset, (change, rest)) = (&mut offsets[usize::from(bucket)], rest.split_at(length.into()));
-        output[*offset..][..change.len()].copy_from_slice(change);
-        *offset += change.len();
+pub(super) fn list_sort_keys(encoded: &[u8]) -> Vec<SortKey> {
+    let create_key = |(change, range): (Change<'_>, Range<usize>)| {
+        // The planner may refuse an unspecified address, and then names the change by its index.
+        let content = change.content.filter(|content| check_address_is_specified(0, content.address).is_ok());
+        SortKey {
+            app_hash: content.map(|content| NonZero::<u32>::MIN | xxh3_64(content.app.as_bytes()) as u32),
+            bucket: (usize::from(!change.is_routable()) * ID_RANK_COUNT + compute_id_rank(change.id)) as u16,
+            length: range.len() as u32,
+        }
+    };
+    locate_changes(encoded).map(create_key).collect()
+}
+
+fn count_bytes(keys: &[SortKey]) -> usize {
+    keys.iter().map(|key| key.length as usize).sum()
+}
+
+/// Splits `keys` into runs of upserts of one app, and single other changes.
+fn split_runs(keys: &[SortKey]) -> impl Iterator<Item = &[SortKey]> {
+    let mut run_bytes = 0;
+    keys.chunk_by(move |left, right| {
+        run_bytes += left.length as usize;
+        let is_same_run = left.app_hash.is_some()
+            && left.app_hash == right.app_hash
+            && run_bytes + right.length as usize <= MAX_RUN_BYTES;
+        run_bytes *= usize::from(is_same_run);
+        is_same_run
+    })
+}
+
+/// Returns the concatenation of `pieces`, whose changes have `keys`, after a stable counting sort of each long run.
+pub(super) fn sort_pieces<'a>(mut pieces: impl Iterator<Item = &'a [u8]>, keys: &[SortKey]) -> Vec<u8> {
+    let (mut output, mut piece, mut run_start) = (vec![0; count_bytes(keys)], &[][..], 0);
+    for run in split_runs(keys) {
+        let is_long = run.len() > MAX_ATOMIC_CHANGES;
+        let get_bucket = |key: &SortKey| if is_long { usize::from(key.bucket) } else { 0 };
+        let mut offsets: SmallVec<[usize; 2]> = smallvec![0; if is_long { 2 * ID_RANK_COUNT + 1 } else { 2 }];
+        offsets[0] = run_start;
+        run.iter().for_each(|key| offsets[get_bucket(key) + 1] += key.length as usize);
+        (1..offsets.len()).for_each(|bucket| offsets[bucket] += offsets[bucket - 1]);
+        run_start = offsets[offsets.len() - 1];
+        for key in run {
+            while piece.is_empty() {
+                piece = pieces.next().expect("each key has a change");
+            }
+            let (offset, change);
+            (offset, (change, piece)) = (&mut offsets[get_bucket(key)], piece.split_at(key.length as usize));
+            output[*offset..][..change.len()].copy_from_slice(change);
+            *offset += change.len();
+        }
     }
     output
 }
@@ -66,10 +93,16 @@ fn sort_run(encoded: &[u8]) -> Vec<u8> {
 impl ChangeSet {
     /// Sorts each run of over [`MAX_ATOMIC_CHANGES`] upserts of one app into the order that is fastest to apply.
     pub fn sort_long_runs(&mut self) {
-        if self.change_count > MAX_ATOMIC_CHANGES {
-            for run in find_long_runs(&self.encoded) {
-                let sorted = sort_run(&self.encoded[run.clone()]);
-                Arc::make_mut(&mut self.encoded)[run].copy_from_slice(&sorted);
+        if self.change_count <= MAX_ATOMIC_CHANGES {
+            return;
+        }
+        let mut end = 0;
+        for run in split_runs(&list_sort_keys(&self.encoded)) {
+            let start = end;
+            end += count_bytes(run);
+            if run.len() > MAX_ATOMIC_CHANGES {
+                let sorted = sort_pieces(std::iter::once(&self.encoded[start..end]), run);
+                self.get_encoding_mut()[start..end].copy_from_slice(&sorted);
             }
         }
     }

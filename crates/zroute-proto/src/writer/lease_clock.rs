@@ -113,7 +113,8 @@ impl LocalWriter {
         let mut remaining_count = TRACKED_SLICE_CHANGES;
         while let Some(mut renewal) = self.renewals.due.pop_front() {
             let encoded = &renewal.changes.encoded;
-            let mut changes = ChangeIter(&encoded[renewal.read_bytes..]);
+            let has_no_lease = !renewal.changes.has_health() && self.verdicts.is_empty();
+            let mut changes = ChangeIter(if has_no_lease { &[] } else { &encoded[renewal.read_bytes..] });
             for change in changes.by_ref().take(remaining_count) {
                 remaining_count -= 1;
                 renewal.min_ttl_seconds =

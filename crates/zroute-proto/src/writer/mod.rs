@@ -33,7 +33,7 @@ pub(crate) use self::inherited_rows::DiskVerification;
 use self::lease_clock::RenewalState;
 pub use self::lease_times::HealthAges;
 pub use self::monitor::{CheckTask, CheckUpdate};
-use self::pending::{PendingRow, PlannedTransaction};
+use self::pending::{PendingRows, PlannedTransaction};
 use self::plan::{Growth, Plan};
 use self::recovery::Recovery;
 pub(crate) use self::recovery::RecoveryScope;
@@ -45,7 +45,6 @@ use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
 use crate::data::transaction::Transaction;
-use crate::encoding::HashMap;
 use crate::environment::Environment;
 use crate::event::{Event, Write, WriteError, WriteId, WriteOptions, WriteRequest};
 use crate::identity::dots::{DotRange, DotSet};
@@ -128,7 +127,7 @@ pub(crate) struct LocalWriter {
     /// Versions of the current writer below this one are published: durable, or verdicts for which the disk was late.
     committed_end: u64,
     /// The latest planned change of each key, by the hash of its id. An entry may outlive its application.
-    pending_rows: HashMap<u64, PendingRow>,
+    pending_rows: PendingRows,
     /// Planned transactions that are not fully applied, in the order of their versions.
     unapplied: Vec<PlannedTransaction>,
     /// The size of the owner's rows once `unapplied` is applied. It is outdated while that is empty.

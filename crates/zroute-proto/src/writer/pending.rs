@@ -27,6 +27,9 @@ impl PendingRow {
     }
 }
 
+/// The rows by the hash of their id. They are stored in sequence, so that only their small index misses the cache.
+pub(super) type PendingRows = indexmap::IndexMap<u64, PendingRow, foldhash::fast::FixedState>;
+
 /// A transaction that has its versions.
 #[derive(Debug)]
 pub(super) struct PlannedTransaction {

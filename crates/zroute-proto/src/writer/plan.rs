@@ -4,7 +4,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use zroute_table::{MetadataParts, Standing, State};
 
-use super::pending::{PendingRow, PlannedTransaction};
+use super::pending::{PendingRow, PendingRows, PlannedTransaction};
 use super::{Context, LocalWriter, QueuedWrite, Waiter};
 use crate::data::actor::Actor;
 use crate::data::change::{Change, Content, InvalidChange, MAX_CHANGE_BYTES};
@@ -14,7 +14,7 @@ use crate::data::health::Health;
 use crate::data::order::locate_changes;
 use crate::data::planned_changes::PlannedChanges;
 use crate::data::transaction::TransactionHeader;
-use crate::encoding::{HashMap, HashSet, count_encoded_bytes};
+use crate::encoding::{HashSet, count_encoded_bytes};
 use crate::event::{Event, Write, WriteError};
 use crate::identity::control::ControlChange;
 use crate::identity::dots::{DotRange, DotSet, WriterId};
@@ -69,7 +69,7 @@ pub(super) struct Plan {
     /// The marker of a replacement that fills its transaction. It follows in the same log write.
     separate_marker: Option<ChangeSet>,
     /// The entries of all changes for `pending_rows`.
-    rows: HashMap<u64, PendingRow>,
+    rows: PendingRows,
     block: BlockWriter,
     growth: Growth,
     /// Some change does more than stop, drain or delete an existing row.
@@ -102,7 +102,7 @@ impl Plan {
         let (version, offset) =
             (self.base.first_version + self.count_changes() as u64, self.changes.count_bytes() as u32);
         self.rows.insert(xxh3_64(change.id.as_bytes()), PendingRow { version, offset, ..row });
-        self.has_health |= change.content.is_some_and(|content| !content.health.is_empty());
+        self.has_health |= change.has_health();
         self.changes.push(change);
     }
 
@@ -391,7 +391,7 @@ impl LocalWriter {
             is_stop: matches!(write, Write::Stop(_)),
             listed_ids: matches!(write, Write::Replace(_))
                 .then(|| HashSet::with_capacity_and_hasher(changes.change_count, Default::default())),
-            rows: HashMap::with_capacity_and_hasher(changes.change_count, Default::default()),
+            rows: PendingRows::with_capacity_and_hasher(changes.change_count, Default::default()),
             ..Plan::default()
         });
         let remaining = &changes.encoded[plan.planned_bytes..];
@@ -415,6 +415,12 @@ impl LocalWriter {
             if is_complete && !is_repeated && !std::mem::replace(&mut plan.has_marker, true) {
                 plan.push_replacement_marker();
             }
+        }
+        if is_complete
+            && plan.block.count_read_bytes() == 0
+            && let Some(block) = changes.reuse_frames(plan.changes.flush_pieces())
+        {
+            plan.block = block;
         }
         if is_complete && plan.block.compress_frame(plan.changes.flush_pieces()) {
             if plan.repeated_versions.is_some() {

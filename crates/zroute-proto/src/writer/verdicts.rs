@@ -61,9 +61,14 @@ pub(super) struct VerdictState {
 }
 
 impl VerdictState {
+    /// Returns whether no row has a lease or a check, or may have one that the monitor has yet to read.
+    pub(super) fn is_empty(&self) -> bool {
+        self.monitor.is_empty() && self.untracked.is_empty() && self.deferred.is_empty()
+    }
+
     /// Notes planned changes. `has_health` tells whether any of them has a lease or a check.
     pub(super) fn push_changes(&mut self, changes: &Rope, end_version: u64, has_health: bool) {
-        if !has_health && self.monitor.is_empty() && self.untracked.is_empty() && self.deferred.is_empty() {
+        if !has_health && self.is_empty() {
             return;
         }
         let pieces = changes.iter_pieces().cloned();
@@ -140,6 +145,7 @@ impl LocalWriter {
     pub(super) fn predict_check_results(&self, cx: &Context<'_>, write: &mut Write) {
         if let Write::Changes(changes) | Write::Replace(changes) = write
             && changes.encoded.len() > MAX_COPIED_BYTES
+            && changes.has_health()
         {
             changes.insert_check_failures(|id, content| self.inherit_check_result(cx, id, content));
         }

@@ -43,6 +43,9 @@ pub(super) async fn restore_stored_metadata(agent: &Agent, changes: ChangeSet) -
         }
     }
     let row_count = stored_metadata.len() as u64;
+    if row_count == 0 {
+        return Ok((changes, 0));
+    }
     let replace = move || changes.replace_metadata(|id| stored_metadata.get(id).map(Vec::as_slice));
     Ok((tokio::task::spawn_blocking(replace).await?, row_count))
 }

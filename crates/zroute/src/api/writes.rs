@@ -129,11 +129,11 @@ async fn write_body(
     // The permit moves with the work, which goes on if the client disconnects.
     let parse = move || {
         let sample = bytes[..bytes.len().min(MAX_SAMPLE_BYTES)].to_vec();
-        let mut changes = parse(bytes, parsing_agent.get_node_name())
+        let changes = parse(bytes, parsing_agent.get_node_name())
             .map_err(|error| quarantine_write(&parsing_agent, error, &sample));
-        changes.iter_mut().for_each(ChangeSet::sort_long_runs);
         // Without this condition, each large write with checks would be copied when the protocol inserts their results.
-        let retry_changes = changes.as_ref().ok().filter(|changes| has_stop_metadata(changes)).cloned();
+        let retry_changes =
+            changes.as_ref().ok().filter(|changes| !changes.has_health() || has_stop_metadata(changes)).cloned();
         (changes, retry_changes, permit)
     };
     let (changes, retry_changes, permit) = if is_small { parse() } else { tokio::task::spawn_blocking(parse).await? };

@@ -5,18 +5,21 @@ mod change;
 mod check;
 mod field;
 mod hosts_and_ports;
+mod pieces;
 mod value;
 
 use std::fmt;
 use std::io::{self, BufReader, Read};
+use std::sync::LazyLock;
 
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
-use zroute_proto::{ChangeSet, ChangeSetBuilder};
+use zroute_proto::{ChangePiece, ChangeSet, ChangeSetBuilder};
 
 use self::change::ChangeSeed;
 pub(crate) use self::change::{READ_ONLY_FIELDS, WRITABLE_FIELDS};
 pub(crate) use self::check::{borrow_check, parse_check};
 pub(crate) use self::hosts_and_ports::{parse_hosts, parse_ports};
+use self::pieces::parse_pieces;
 use self::value::Value;
 use super::error::{ApiError, ApiResult};
 
@@ -26,6 +29,13 @@ const MAX_SYNTAX_MESSAGE_BYTES: usize = 200;
 const MAX_BORROWED_BODY_BYTES: usize = 48 << 20;
 /// Such a body shrinks whenever this much of it has been read.
 const SHRINK_INTERVAL_BYTES: usize = 8 << 20;
+
+/// The encoding of one usual row needs no second allocation.
+const INITIAL_ENCODING_BYTES: usize = 256;
+/// A large body takes a thread for each of these sizes, but at most half of the cores, which leaves the rest to lookups.
+const BYTES_PER_THREAD: usize = 512 << 10;
+static MAX_THREAD_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |count| count.get() / 2).clamp(1, 8));
 
 /// The shape of a request body.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,12 +66,14 @@ impl Parser<'_> {
         self.error = Some(error);
         E::custom("")
     }
+}
 
-    fn get_list_name(&self) -> &'static str {
-        match self.form {
-            Form::Transaction => "changes",
-            Form::IdList => "ids",
-            Form::InstanceList | Form::Row { .. } => "instances",
+impl Form<'_> {
+    fn get_list_name(self) -> &'static str {
+        match self {
+            Self::Transaction => "changes",
+            Self::IdList => "ids",
+            Self::InstanceList | Self::Row { .. } => "instances",
         }
     }
 }
@@ -82,22 +94,38 @@ impl Read for ShrinkingReader {
     }
 }
 
+/// Returns the changes in the order in which they are committed.
 pub(super) fn parse_body(body: Vec<u8>, form: Form<'_>, node: &str) -> ApiResult<ChangeSet> {
+    if body.len() <= MAX_BORROWED_BODY_BYTES {
+        let thread_count = body.len().div_ceil(BYTES_PER_THREAD).min(*MAX_THREAD_COUNT);
+        if let Some(pieces) = parse_pieces(&body, form, node, thread_count) {
+            drop(body);
+            return Ok(ChangePiece::join(pieces, thread_count)?);
+        }
+    }
+    let mut changes = parse_whole_body(body, form, node)?.finish()?;
+    changes.sort_long_runs();
+    Ok(changes)
+}
+
+fn parse_whole_body(body: Vec<u8>, form: Form<'_>, node: &str) -> ApiResult<ChangeSetBuilder> {
     let text = str::from_utf8(&body).map_err(|error| ApiError::invalid(format!("the body is not UTF-8: {error}")))?;
     let text = text.trim_start_matches('\u{feff}');
     if body.len() <= MAX_BORROWED_BODY_BYTES {
-        return parse_json(serde_json::Deserializer::from_str(text), form, node);
+        let builder = ChangeSetBuilder::with_capacity(body.len().min(INITIAL_ENCODING_BYTES));
+        return parse_json(serde_json::Deserializer::from_str(text), form, node, builder);
     }
     let reader = ShrinkingReader { offset: body.len() - text.len(), bytes: body };
-    parse_json(serde_json::Deserializer::from_reader(BufReader::new(reader)), form, node)
+    parse_json(serde_json::Deserializer::from_reader(BufReader::new(reader)), form, node, ChangeSetBuilder::default())
 }
 
 fn parse_json<'de>(
     mut deserializer: serde_json::Deserializer<impl serde_json::de::Read<'de>>,
     form: Form<'_>,
     node: &str,
-) -> ApiResult<ChangeSet> {
-    let mut parser = Parser { form, node, builder: ChangeSetBuilder::default(), change_index: None, error: None };
+    builder: ChangeSetBuilder,
+) -> ApiResult<ChangeSetBuilder> {
+    let mut parser = Parser { form, node, builder, change_index: None, error: None };
     let result = match form {
         Form::Row { .. } => ChangeSeed(&mut parser).deserialize(&mut deserializer),
         Form::Transaction | Form::InstanceList | Form::IdList => {
@@ -112,7 +140,7 @@ fn parse_json<'de>(
             ApiError::invalid(message)
         }));
     }
-    Ok(parser.builder.finish()?)
+    Ok(parser.builder)
 }
 
 struct DocumentVisitor<'p, 'f>(&'p mut Parser<'f>);
@@ -121,11 +149,11 @@ impl<'de> Visitor<'de> for DocumentVisitor<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "an object with the field {:?}", self.0.get_list_name())
+        write!(formatter, "an object with the field {:?}", self.0.form.get_list_name())
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
-        let (list_name, mut has_list) = (self.0.get_list_name(), false);
+        let (list_name, mut has_list) = (self.0.form.get_list_name(), false);
         while let Some(key) = entries.next_key::<Value<'de>>()? {
             if has_list || !matches!(&key, Value::String(name) if name == list_name) {
                 let message = format!("unknown or repeated field {key}: the body has only the field {list_name:?}");
@@ -156,7 +184,7 @@ impl<'de> Visitor<'de> for ListSeed<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "an array as {:?}", self.0.get_list_name())
+        write!(formatter, "an array as {:?}", self.0.form.get_list_name())
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
