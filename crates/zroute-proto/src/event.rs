@@ -169,7 +169,8 @@ pub enum Event {
     /// Make this content durable, then call [`crate::Node::handle_log_result`]. At most one is outstanding.
     WriteLog {
         /// Replace the file atomically instead of appending. The first write, and any after a failure, replaces.
-        /// A large replacement takes several writes; see [`LogContent::is_complete`].
+        /// A large replacement takes several writes; see [`LogContent::is_complete`]. Appends between them go to the
+        /// previous file.
         replace: bool,
         /// The data.
         content: LogContent,

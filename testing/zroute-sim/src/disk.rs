@@ -100,12 +100,16 @@ impl Disk {
 
     pub(crate) fn start_write(&mut self, now: Time, replace: bool, content: LogContent) {
         assert!(self.pending_write.is_none(), "the node started a log write while another was pending");
-        if content.starts_file() || !replace {
+        if content.starts_file() {
             self.staged_bytes.clear();
         }
         let is_complete = content.is_complete();
-        self.staged_bytes.extend(content.encode());
-        let bytes = is_complete.then(|| std::mem::take(&mut self.staged_bytes));
+        let bytes = if replace {
+            self.staged_bytes.extend(content.encode());
+            is_complete.then(|| std::mem::take(&mut self.staged_bytes))
+        } else {
+            Some(content.encode())
+        };
         let completion_time = now
             + if is_complete {
                 Duration::from_micros(self.random.random_range(SYNC_TIME_RANGE_US))

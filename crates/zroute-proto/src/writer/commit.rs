@@ -1,9 +1,10 @@
-//! Group commit and compaction of the log, and the flooding of what it has made durable.
+//! Group commit and checkpoints of the log, and the flooding of what it has made durable.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::compaction::Compaction;
 use super::pending::PlannedTransaction;
 use super::{Context, LocalWriter, Waiter, WriterEvent};
 use crate::data::change::{Change, ChangeIter};
@@ -17,8 +18,6 @@ use crate::state::Class;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Notice;
 
-/// The log is rewritten once its appended changes exceed this size and twice the size of the rows.
-const MIN_COMPACTION_BYTES: usize = 1 << 20;
 /// Interval at which a failed log is rewritten when no write asks for it.
 const RETRY_INTERVAL: Duration = millis(2000);
 /// A transaction that routes more rows is bulk, even if it also has a stop. All owners may write one at once, and the live
@@ -64,6 +63,7 @@ struct LogWrite {
 pub(super) struct LogState {
     queued: Vec<LoggedTransaction>,
     in_flight: Option<LogWrite>,
+    compaction: Option<Compaction>,
     /// Log writes that have succeeded.
     pub completed_count: u64,
     /// State other than transactions has changed, or the file is in doubt after a failure.
@@ -153,15 +153,32 @@ impl LocalWriter {
         if log.in_flight.is_some() || self.stall.is_abandoned || (log.needs_checkpoint && !is_applied) {
             return;
         }
-        let is_oversized = log.appended_bytes > MIN_COMPACTION_BYTES.max(2 * member.replica.row_bytes);
-        // Compaction prefers a moment at which it delays no write.
-        let is_overdue = log.appended_bytes > 4 * MIN_COMPACTION_BYTES.max(2 * member.replica.row_bytes);
-        let replace = log.needs_checkpoint || (is_applied && (is_overdue || (is_oversized && self.waiters.is_empty())));
+        let (replace, merge_count) = (log.needs_checkpoint, self.recovery.merge_count);
+        log.compaction.take_if(|compaction| replace || compaction.get_merge_count() != merge_count);
+        let max_appended_bytes = (2 * member.replica.row_bytes).max(cx.env.config.page_limits.max_page_bytes / 2);
+        // Compaction prefers a moment at which its scan of the rows delays no write.
+        let is_oversized = log.appended_bytes > max_appended_bytes * if self.waiters.is_empty() { 1 } else { 4 };
+        if is_oversized && is_applied && !replace && log.compaction.is_none() && log.unsynced_versions.is_empty() {
+            self.log.compaction = Some(Compaction::new(self.create_checkpoint_writer(cx), merge_count));
+            self.log.appended_bytes = 0;
+        }
+        let log = &mut self.log;
+        if let Some(compaction) = &mut log.compaction
+            && !compaction.admit_group(log.queued.iter().map(|logged| logged.encoded.clone()), log.pending_bytes)
+        {
+            let content = compaction.take_page(cx);
+            log.compaction.take_if(|_| content.is_complete());
+            return self.issue_log_write(
+                cx,
+                LogWrite { transactions: Vec::new(), has_checkpoint: true, pages: None },
+                content,
+            );
+        }
         if log.queued.is_empty() && !replace {
             return;
         }
         let is_awaited = !self.waiters.is_empty() || (log.may_hold_failed_writes && !self.queue.is_empty());
-        if !is_awaited && cx.env.now < log.retry_at {
+        if !is_awaited && log.compaction.is_none() && cx.env.now < log.retry_at {
             return cx.env.timers.schedule(Timer::Owner, log.retry_at);
         }
         if replace {
@@ -172,23 +189,26 @@ impl LocalWriter {
         self.continue_log_write(cx, LogWrite { transactions, has_checkpoint: replace, pages: None });
     }
 
+    fn create_checkpoint_writer(&self, cx: &Context<'_>) -> CheckpointWriter {
+        CheckpointWriter::new(
+            &cx.replicas[cx.env.own_index].replica,
+            cx.replicas.get_store(),
+            &cx.env.config.node,
+            self.identity.pending_record.clone(),
+            self.identity.directory_start,
+            cx.replicas.get_process_stamp(),
+        )
+    }
+
     /// Hands the driver all of `write`, or the next page of its checkpoint. A merge restarts the checkpoint.
     fn continue_log_write(&mut self, cx: &mut Context<'_>, mut write: LogWrite) {
         let (replica, store, config) =
             (&cx.replicas[cx.env.own_index].replica, cx.replicas.get_store(), &cx.env.config);
         let transactions = write.transactions.iter().map(|logged| logged.encoded.clone());
         let content = if write.has_checkpoint {
-            let (next_writer, process) = (self.identity.pending_record.clone(), cx.replicas.get_process_stamp());
             let mut pages = match write.pages.take() {
                 Some((pages, merge_count)) if merge_count == self.recovery.merge_count => pages,
-                _ => CheckpointWriter::new(
-                    replica,
-                    store,
-                    &config.node,
-                    next_writer,
-                    self.identity.directory_start,
-                    process,
-                ),
+                _ => self.create_checkpoint_writer(cx),
             };
             preserve_replaced_rows(&mut pages, cx, &self.unapplied, &self.log.unsynced_versions);
             let content = pages.take_page(replica, store, config.page_limits.max_page_bytes, transactions);
@@ -197,6 +217,10 @@ impl LocalWriter {
         } else {
             LogContent::from_transactions(transactions.collect())
         };
+        self.issue_log_write(cx, write, content);
+    }
+
+    fn issue_log_write(&mut self, cx: &mut Context<'_>, write: LogWrite, content: LogContent) {
         cx.env.events.push_back(Event::WriteLog { replace: write.has_checkpoint, content });
         (self.log.in_flight, self.stall.started_at) = (Some(write), cx.env.now);
     }
@@ -269,6 +293,9 @@ impl LocalWriter {
             Publication::Done => return,
         }
         self.announce_writer(cx);
+        if let Some(compaction) = &mut self.log.compaction {
+            compaction.preserve_replaced_rows(cx, &logged.changes);
+        }
         // Only the live class reads the changes to forward them, and those in pieces are too large for it.
         let changes =
             if let ChangeStream::Decompressed(changes) = &logged.changes { changes.clone() } else { Bytes::new() };

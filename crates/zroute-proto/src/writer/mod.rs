@@ -3,6 +3,7 @@
 //! A write is planned (it takes versions), logged, flooded and applied, and then acknowledged.
 
 mod commit;
+mod compaction;
 mod first_checks;
 mod identity;
 mod inherited_rows;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zroute_proto::log::Replay;
+use zroute_proto::log::{LogContent, Replay};
 use zroute_proto::wire::{
     COMPACT_KIND, CompactItem, CompactTransaction, Datagram, Hello, LinkRecord, MapEntry, Message, Notice, PACK_KIND,
     Padding, Part, Payload, RecordLink, Routed, split_items, unpack_items,
@@ -126,6 +126,8 @@ pub(crate) struct Fixture {
     pub network: RecordingNetwork,
     pub rejections: Vec<Rejection>,
     pub log_file: Vec<u8>,
+    /// The file that will replace `log_file`.
+    pub staged_log: Vec<u8>,
     /// The nonce of the last head query among the messages taken.
     pub last_nonce: u64,
     /// The parts that have arrived from a neighbor other than their owner.
@@ -161,6 +163,7 @@ impl Fixture {
             network,
             rejections,
             log_file,
+            staged_log: Vec::new(),
             last_nonce,
             relayed_parts,
             renamed_peers,
@@ -215,6 +218,16 @@ impl Fixture {
         }
     }
 
+    pub(crate) fn write_log(&mut self, replace: bool, content: LogContent) {
+        self.staged_log.truncate(if content.starts_file() { 0 } else { usize::MAX });
+        let completes_file = replace && content.is_complete();
+        if replace { &mut self.staged_log } else { &mut self.log_file }.extend(content.encode());
+        if completes_file {
+            self.log_file = std::mem::take(&mut self.staged_log);
+        }
+        self.node.handle_log_result(self.now, Ok(()));
+    }
+
     /// Returns whether there was any event.
     fn handle_events(&mut self) -> bool {
         let mut has_event = false;
@@ -222,11 +235,7 @@ impl Fixture {
             has_event = true;
             match event {
                 Event::Rejected(rejection) => self.rejections.push(rejection),
-                Event::WriteLog { content, .. } => {
-                    self.log_file.truncate(if content.starts_file() { 0 } else { usize::MAX });
-                    self.log_file.extend(content.encode());
-                    self.node.handle_log_result(self.now, Ok(()));
-                }
+                Event::WriteLog { replace, content } => self.write_log(replace, content),
                 _ => {}
             }
         }

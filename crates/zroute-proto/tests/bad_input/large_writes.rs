@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use zroute_proto::log::Damage;
 use zroute_proto::{ChangeSet, ChangeSetBuilder, DiskError, Event, Write, WriteId};
 use zroute_table::State;
 
 use crate::fixture::{Fixture, NAMES, NODE, get_address, get_id};
+use crate::log::restore_log;
 
 fn create_upserts(indexes: Range<u32>, weight: u16) -> ChangeSet {
     let (mut builder, address) = (ChangeSetBuilder::default(), get_address(NAMES[NODE]));
@@ -65,4 +67,42 @@ fn row_that_repeats_a_failed_write_is_planned_again() {
         .handle_log_result(fixture.now, Err(DiskError { is_full: true, is_incomplete: false, message: String::new() }));
     fixture.run_for(3000);
     assert_eq!(list_own_rows(&fixture), Vec::from_iter((0..5000).map(|index| (index, 1))));
+}
+
+#[test]
+fn writes_are_acknowledged_during_a_compaction_and_each_log_has_them() {
+    let mut fixture = Fixture::create(None, |config| config.page_limits.max_page_bytes = 2000).unwrap();
+    fixture.run_for(0);
+    fixture.node.submit_write(fixture.now, WriteId(0), Write::Changes(create_upserts(0..300, 1)));
+    fixture.run_for(0);
+    let (mut acknowledged_count, mut concurrent_count, mut compaction_count) = (0, 0, 0);
+    for step in 1..1500 {
+        let (index, mut builder) = (step * 7 % 320, ChangeSetBuilder::default());
+        builder.push_delete(&index.to_string()).unwrap();
+        let changes =
+            if step % 5 == 0 { builder.finish().unwrap() } else { create_upserts(index..index + 2, step as u16) };
+        fixture.node.submit_write(fixture.now, WriteId(step.into()), Write::Changes(changes));
+        let is_compacting = !fixture.staged_log.is_empty();
+        fixture.node.advance(fixture.now, &mut fixture.network);
+        if is_compacting || step % 100 == 0 {
+            assert_eq!(restore_log(&fixture.log_file), (Damage::None, fixture.node.get_status().digest));
+        }
+        while let Some(event) = fixture.node.poll_event() {
+            match event {
+                Event::WriteLog { replace, content } => {
+                    compaction_count += usize::from(replace && content.is_complete());
+                    fixture.write_log(replace, content);
+                }
+                Event::WriteDone { result, .. } => {
+                    acknowledged_count += usize::from(result.is_ok());
+                    concurrent_count += usize::from(is_compacting);
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(acknowledged_count > 1450 && compaction_count >= 2, "{acknowledged_count}; {compaction_count}");
+    assert!(concurrent_count >= 10 * compaction_count, "{concurrent_count} writes in {compaction_count} compactions");
+    fixture.run_for(0);
+    assert_eq!(restore_log(&fixture.log_file), (Damage::None, fixture.node.get_status().digest));
 }

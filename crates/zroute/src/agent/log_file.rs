@@ -165,9 +165,9 @@ impl LogFile {
         std::mem::take(&mut self.has_completed_content)
     }
 
-    /// Writes a part of a new file, which replaces the log with the last part.
+    /// Writes a part of a new file, which replaces the log with the last part. Appends until then go to the previous one.
     pub(super) fn replace_content(&mut self, pieces: &[Bytes], is_first: bool, is_last: bool) -> io::Result<()> {
-        self.current = None;
+        let current = self.current.take();
         self.corrupt_copy_path.iter().try_for_each(|copy_path| retain_file(&self.path, copy_path))?;
         self.corrupt_copy_path = None;
         let previous = self.staged.take().filter(|_| !is_first);
@@ -184,7 +184,7 @@ impl LogFile {
             fcntl_setfl(&staged.file, OFlags::APPEND)?;
             return self.finish_write(staged.commit()?, length);
         }
-        self.staged = Some(staged);
+        (self.current, self.staged) = (current, Some(staged));
         Ok(())
     }
 
