@@ -17,7 +17,7 @@ use crate::agent::{Agent, ExpectedWrite};
 
 pub(crate) const MAX_BODY_BYTES: usize = 64 << 20;
 /// A body up to this size needs no budget, and is parsed on the serving thread in under 100 µs.
-const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
+pub(super) const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size has its own budget, so that it never queues behind a bulk write.
 const MAX_MEDIUM_BODY_BYTES: usize = 1 << 20;
 const MEDIUM_BUDGET_BYTES: usize = 16 << 20;

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use axum::http::Request;
+use axum::http::{Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 
@@ -17,7 +17,7 @@ use super::{LookupState, lookups};
 const READ_BUFFER_BYTES: usize = 2048;
 /// hyper applies the limits to an incomplete request of this length.
 const MAX_PARTIAL_REQUEST_BYTES: usize = 16 << 10;
-const MAX_HEADERS: usize = 24;
+pub(super) const MAX_HEADERS: usize = 24;
 /// Responses to pipelined requests are written once they have this size.
 const MAX_PENDING_OUTPUT_BYTES: usize = 16 << 10;
 /// Headers that affect the framing of the request or the life of the connection.
@@ -71,6 +71,11 @@ fn is_partial_request(input: &[u8]) -> bool {
         && httparse::Request::new(&mut headers).parse(input).is_ok_and(|status| status.is_partial())
 }
 
+pub(super) fn affects_framing(httparse::Header { name, value }: &httparse::Header<'_>) -> bool {
+    let is_default = name.eq_ignore_ascii_case("connection") && value.eq_ignore_ascii_case(b"keep-alive");
+    !is_default && FRAMING_HEADERS.iter().any(|header| name.eq_ignore_ascii_case(header))
+}
+
 /// The headers of a connection's previous lookup, which the next one usually repeats.
 struct KnownHeaders {
     bytes: Vec<u8>,
@@ -80,12 +85,11 @@ struct KnownHeaders {
 impl KnownHeaders {
     fn convert_headers(bytes: &[u8], headers: &[httparse::Header<'_>]) -> Option<Self> {
         let mut request = Request::get(lookups::PATH_PREFIXES[0]);
-        for httparse::Header { name, value } in headers {
-            let is_default = name.eq_ignore_ascii_case("connection") && value.eq_ignore_ascii_case(b"keep-alive");
-            if !is_default && FRAMING_HEADERS.iter().any(|header| name.eq_ignore_ascii_case(header)) {
+        for header in headers {
+            if affects_framing(header) {
                 return None;
             }
-            request = request.header(*name, *value);
+            request = request.header(header.name, header.value);
         }
         Some(Self { bytes: bytes.to_vec(), request: request.body(()).ok()? })
     }
@@ -116,20 +120,26 @@ fn answer_lookup(
     BODY.with_borrow_mut(|body| {
         body.clear();
         let status = lookups::try_write_answer(state, target, body)?;
-        for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()] {
-            output.extend_from_slice(part.as_bytes());
-        }
-        output.extend_from_slice(b"\r\ncontent-type: application/json\r\ncontent-length: ");
-        output.extend_from_slice(itoa::Buffer::new().format(body.len()).as_bytes());
-        write_date_header(output);
+        write_status_line(output, status);
+        output.extend_from_slice(b"\r\ncontent-type: application/json");
+        write_head_end(output, body.len());
         output.extend_from_slice(body);
         state.metrics.count_response(status);
         Some(length)
     })
 }
 
-/// Ends the previous header line and the head.
-fn write_date_header(output: &mut Vec<u8>) {
+/// Leaves the line open.
+pub(super) fn write_status_line(output: &mut Vec<u8>, status: StatusCode) {
+    for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default()] {
+        output.extend_from_slice(part.as_bytes());
+    }
+}
+
+/// Ends the previous header line, adds the length and the date, and ends the head.
+pub(super) fn write_head_end(output: &mut Vec<u8>, body_length: usize) {
+    output.extend_from_slice(b"\r\ncontent-length: ");
+    output.extend_from_slice(itoa::Buffer::new().format(body_length).as_bytes());
     thread_local!(static CACHE: RefCell<(Option<u64>, String)> = RefCell::default());
     let now = SystemTime::now().max(UNIX_EPOCH);
     let second = now.duration_since(UNIX_EPOCH).ok().map(|duration| duration.as_secs());

@@ -54,7 +54,7 @@ impl FollowerState {
             ApiError::new(status, code, format!("a follower answers only lookups: send {request} to an agent"))
         };
         let router = check_declared_parameters(router).fallback(refuse).method_not_allowed_fallback(refuse);
-        Service { lookups: self.lookups.clone(), router: router.with_state(RouterState(self)), agent: None }
+        Service { lookups: self.lookups.clone(), router: router.with_state(RouterState(self)), api: None }
     }
 
     fn get_status(&self) -> Status {

@@ -5,6 +5,7 @@ mod body;
 mod client_connection;
 mod declared_parameters;
 mod direct_lookups;
+mod direct_writes;
 mod error;
 mod explain;
 mod follower_service;
@@ -106,7 +107,7 @@ impl ApiState {
     }
 
     pub(crate) fn create_service(self: Arc<Self>) -> Service {
-        Service { lookups: self.lookups.clone(), agent: Some(self.agent.clone()), router: create_router(self) }
+        Service { lookups: self.lookups.clone(), api: Some(self.clone()), router: create_router(self) }
     }
 
     /// Waits for the results of the pending writes. Later writes are refused.

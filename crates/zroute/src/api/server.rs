@@ -34,10 +34,10 @@ use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection};
+use super::direct_writes::DirectWrites;
 use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
-use super::{LookupState, direct_lookups, lookups};
-use crate::agent::Agent;
+use super::{ApiState, LookupState, direct_lookups, lookups};
 use crate::config::ApiListenAddress;
 use crate::follow::wire;
 use crate::socket_activation::{SocketName, SocketStore};
@@ -66,12 +66,12 @@ pub(crate) struct Service {
     pub(super) lookups: Arc<LookupState>,
     pub(super) router: Router,
     /// `None` on a follower, whose router has no write.
-    pub(super) agent: Option<Arc<Agent>>,
+    pub(super) api: Option<Arc<ApiState>>,
 }
 
 impl Service {
     fn is_ready(&self) -> bool {
-        self.agent.as_ref().map_or(self.lookups.check_ready().is_ok(), |agent| agent.is_published())
+        self.api.as_ref().map_or(self.lookups.check_ready().is_ok(), |api| api.agent.is_published())
     }
 }
 
@@ -259,11 +259,17 @@ impl Connection {
         });
     }
 
-    async fn serve_requests<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
+    async fn serve_requests<S: Stream>(self, stream: S, mut unanswered: Vec<u8>) {
         // A connection that its client has reset has no peer address.
         let Ok(tcp_client) = &stream.get_tcp_client() else { return };
         let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
-        let Service { lookups, router, agent } = &self.service;
+        let Service { lookups, router, api } = &self.service;
+        if let Some(api) = api {
+            let writes =
+                DirectWrites { api, connection: client.clone(), socket_kind: S::KIND, tcp_client: tcp_client.as_ref() };
+            let Ok(rest) = Box::pin(writes.serve_writes(unanswered, IDLE_TIMEOUT)).await else { return };
+            unanswered = rest;
+        }
         let (router, access, is_upgraded) =
             (&TowerToHyperService::new(router.clone()), &lookups.access, AtomicBool::new(false));
         let tls_config = unanswered.starts_with(&[TLS_HANDSHAKE_RECORD]).then(|| access.get_tls_config()).flatten();
@@ -290,8 +296,9 @@ impl Connection {
                     request.extensions_mut().insert(client.clone());
                     request.extensions_mut().insert(S::KIND);
                     let respond = async move {
-                        if let Some(agent) = agent
-                            && let Err(error) = access.check_user(agent, request.method(), tcp_client.as_ref()).await
+                        if let Some(api) = api
+                            && let Err(error) =
+                                access.check_user(&api.agent, request.method(), tcp_client.as_ref()).await
                         {
                             return Ok(error.into_response());
                         }

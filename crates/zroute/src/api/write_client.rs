@@ -1,6 +1,7 @@
 //! The client of a write: its connection, its actor and `force`.
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -32,6 +33,14 @@ pub(super) struct WriteClient {
     pub(super) options: WriteOptions,
 }
 
+impl WriteClient {
+    pub(super) fn new(connection: ClientConnection, headers: &HeaderMap, is_forced: bool) -> ApiResult<Self> {
+        let value = headers.get(ACTOR_HEADER).filter(|value| !value.is_empty());
+        let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
+        Ok(Self { connection, options: WriteOptions { actor, is_forced, expected_state: None } })
+    }
+}
+
 impl From<ClientConnection> for WriteClient {
     fn from(connection: ClientConnection) -> Self {
         Self { connection, options: WriteOptions::default() }
@@ -43,14 +52,9 @@ impl<S: Sync> FromRequestParts<S> for WriteClient {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let Query(WriteParameters { force }) = Query::from_request_parts(parts, state).await?;
-        let value = parts.headers.get(ACTOR_HEADER).filter(|value| !value.is_empty());
-        let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
         let connection =
             parts.extensions.get::<ClientConnection>().expect("the server adds it to each request").clone();
-        Ok(Self {
-            connection,
-            options: WriteOptions { actor, is_forced: force.unwrap_or(false), expected_state: None },
-        })
+        Self::new(connection, &parts.headers, force.unwrap_or(false))
     }
 }
 

@@ -33,7 +33,7 @@ const MIN_STALLED_WAIT: Duration = Duration::from_millis(250);
 pub(super) const CONCURRENT_WRITE_CODE: &str = "concurrent_write";
 const LOCAL_SOURCE: &str = "local";
 
-type WriteResponse = ApiResult<Json<WriteResult>>;
+pub(super) type WriteResponse = ApiResult<Json<WriteResult>>;
 
 /// Commits all of the changes or none.
 #[utoipa::path(post, path = "/v1/transactions", tag = "writes", params(WriteParameters, WriteHeaders), request_body = Transaction,

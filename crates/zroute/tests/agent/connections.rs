@@ -1,4 +1,4 @@
-//! Lookups and other requests on one connection, which changes from the direct path to hyper.
+//! Lookups, writes and other requests on one connection, which changes from a direct path to hyper.
 
 use std::fs;
 use std::path::PathBuf;
@@ -138,5 +138,50 @@ async fn lookups_and_other_requests_wake_separate_threads() {
         }
         let count = count_time_slices(&agent, idle_thread_name).saturating_sub(initial_count);
         assert!(count < REQUEST_COUNT / 4, "{idle_thread_name} ran {count} times for {request:?}");
+    }
+}
+
+fn format_write(method_and_target: &str, headers: &str, body: &str) -> String {
+    format!("{method_and_target} HTTP/1.1\r\nhost: localhost\r\n{headers}content-length: {}\r\n\r\n{body}", body.len())
+}
+
+const ROW: &str = r#"{"app":"web","address":"10.0.0.1:80","state":"running"}"#;
+
+#[tokio::test]
+async fn a_write_gets_the_same_response_before_and_after_another_request() {
+    let agent = TestAgent::start_single().await;
+    for (target, headers, body, expected_status) in [
+        ("PUT /v1/instances/a", "", ROW, 200),
+        ("PUT /v1/instances/A", "zroute-actor: deploy\r\n", ROW, 200),
+        ("PUT /v1/instances/%61", "", ROW, 200),
+        ("PUT /v1/instances/a?unknown=1", "", ROW, 400),
+        ("PUT /v1/instances/a", "zroute-actor: \u{e9}\r\n", ROW, 400),
+        ("PUT /v1/instances/a", "origin: http://example.com\r\n", ROW, 403),
+        ("PUT /v1/instances/a", "", "{", 400),
+        ("POST /v1/instances/a", "", ROW, 405),
+        ("POST /v1/stop", "", r#"{"ids":["a"]}"#, 200),
+        ("POST /v1/transactions", "", r#"{"changes":[{"op":"delete","id":"a"}]}"#, 200),
+        ("DELETE /v1/instances/a", "", "", 200),
+    ] {
+        let (request, mut connection) = (format_write(target, headers, body), Connection::open(&agent).await);
+        let response = connection.exchange(&request).await;
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{request}: {response}");
+        assert!(connection.exchange(STATUS_REQUEST).await.contains("row_count"));
+        assert_eq!(connection.exchange(&request).await, response, "{request}");
+    }
+}
+
+#[tokio::test]
+async fn pipelined_and_split_writes_take_effect_in_order() {
+    let agent = TestAgent::start_single().await;
+    let [first, second] = ["a", "b"].map(|id| format_write(&format!("PUT /v1/instances/{id}"), "", ROW));
+    let delete = format_write("DELETE /v1/instances/a", "", "");
+    for split_offset in [3, second.len() - ROW.len(), second.len() - 1] {
+        let (mut connection, (start, end)) = (Connection::open(&agent).await, second.split_at(split_offset));
+        for text in [&format!("{first}{delete}{start}"), "", &format!("{end}{LOOKUP}")] {
+            assert!(connection.exchange(text).await.contains(r#"{"version":"#));
+        }
+        let routes = connection.exchange("").await;
+        assert!(routes.contains(r#""id":"b""#) && !routes.contains(r#""id":"a""#), "{routes}");
     }
 }

@@ -10,7 +10,6 @@ mod value;
 
 use std::fmt;
 use std::io::{self, BufReader, Read};
-use std::sync::LazyLock;
 
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use zroute_proto::{ChangePiece, ChangeSet, ChangeSetBuilder};
@@ -34,8 +33,7 @@ const SHRINK_INTERVAL_BYTES: usize = 8 << 20;
 const INITIAL_ENCODING_BYTES: usize = 256;
 /// A large body takes a thread for each of these sizes, but at most half of the cores, which leaves the rest to lookups.
 const BYTES_PER_THREAD: usize = 512 << 10;
-static MAX_THREAD_COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |count| count.get() / 2).clamp(1, 8));
+const MAX_THREAD_COUNT: usize = 8;
 
 /// The shape of a request body.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,8 +94,9 @@ impl Read for ShrinkingReader {
 
 /// Returns the changes in the order in which they are committed.
 pub(super) fn parse_body(body: Vec<u8>, form: Form<'_>, node: &str) -> ApiResult<ChangeSet> {
-    if body.len() <= MAX_BORROWED_BODY_BYTES {
-        let thread_count = body.len().div_ceil(BYTES_PER_THREAD).min(*MAX_THREAD_COUNT);
+    if (BYTES_PER_THREAD..=MAX_BORROWED_BODY_BYTES).contains(&body.len()) {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = (body.len() / BYTES_PER_THREAD).min(core_count / 2).clamp(1, MAX_THREAD_COUNT);
         if let Some(pieces) = parse_pieces(&body, form, node, thread_count) {
             drop(body);
             return Ok(ChangePiece::join(pieces, thread_count)?);

@@ -55,7 +55,7 @@ mod tests {
     use super::super::parse_body;
     use super::*;
 
-    const CHANGE_COUNT: usize = 5000;
+    const CHANGE_COUNT: usize = 8000;
 
     fn format_body(separator: &str, fields: &str) -> String {
         let format_change = |index| {
