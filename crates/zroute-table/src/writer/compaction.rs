@@ -89,9 +89,7 @@ impl Writer {
             self.rows.templates.slots,
             self.topology.gap_list.entries,
         ]);
-        let pointers =
-            self.topology.iter_byte_pointers(&self.heap).chain([header::TABLE_STATE, header::PENDING_WRITES]);
-        let bytes = pointers.map(|pointer| {
+        let bytes = self.iter_byte_pointers().map(|pointer| {
             let span = Span::decode(self.heap.memory.load(pointer));
             let size = span.count.div_ceil(WORD_BYTES);
             (span.offset, (if size <= STEP_WORDS { Block::Bytes(pointer) } else { Block::Fixed }, size))

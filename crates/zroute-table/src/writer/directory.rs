@@ -149,7 +149,7 @@ impl Directory {
 
     pub(super) fn make_room(&mut self, heap: &mut Heap, slot_count: usize) {
         while !self.has_room(slot_count) {
-            self.grow(heap);
+            self.rebuild(heap, get_next_bucket_count(self.buckets.count));
         }
     }
 
@@ -170,9 +170,25 @@ impl Directory {
         }
     }
 
+    /// Returns the buckets with which the directory could gain a quarter of its slots, unless it has fewer.
+    fn get_fitted_bucket_count(&self) -> usize {
+        ((self.slot_count + self.slot_count / 4) / MAX_USED_SLOTS_PER_BUCKET + 1).min(self.buckets.count)
+    }
+
+    /// Returns the words that [`Self::shrink`] allocates.
+    pub(super) fn get_fitted_word_count(&self) -> usize {
+        get_block_size(self.get_fitted_bucket_count())
+    }
+
+    /// Moves the slots to a new block of the size that they need.
+    pub(super) fn shrink(&mut self, heap: &mut Heap) {
+        if self.buckets.count > 0 {
+            self.rebuild(heap, self.get_fitted_bucket_count());
+        }
+    }
+
     /// Buckets are in the order of the hash, so this reads and writes both arrays sequentially.
-    fn grow(&mut self, heap: &mut Heap) {
-        let count = get_next_bucket_count(self.buckets.count);
+    fn rebuild(&mut self, heap: &mut Heap, count: usize) {
         let block_offset = heap.allocate(get_block_size(count));
         let buckets = Span { offset: block_offset.next_multiple_of(BUCKET_WORDS), count };
         heap.memory.store_all(buckets.offset, std::iter::repeat_n(0, count * BUCKET_WORDS));

@@ -83,12 +83,14 @@ pub(super) fn publish_file(memory: &Memory, path: &Path) -> io::Result<()> {
     let previous = open_previous_table(path)?;
     stage_file(memory, path)?;
     // Marking comes before the rename: a kill between them must not leave readers on a table that was replaced.
-    if let Some(previous) = previous {
+    if let Some(previous) = &previous {
         previous.write_all_at(&[1], (header::SUPERSEDED * WORD_BYTES) as u64)?;
     } else {
         thread::sleep(Duration::from_millis(header::PATH_LEASE_MS + header::CLOCK_RESOLUTION_MS));
     }
-    fs::rename(get_staging_path(path), path)
+    fs::rename(get_staging_path(path), path).inspect_err(|_| {
+        previous.inspect(|previous| _ = previous.write_all_at(&[0], (header::SUPERSEDED * WORD_BYTES) as u64));
+    })
 }
 
 /// Opens the table at `path`, if any. Another kind of file is an error, so that a mistyped path destroys nothing.

@@ -9,7 +9,9 @@ use crate::shared_memory::MemoryWriter;
 
 /// Sizes below this have a class each; larger ones have eight classes for each power of two.
 const EXACT_CLASS_COUNT: usize = 64;
-const CLASS_COUNT: usize = 256;
+const ZONE_CLASS_COUNT: usize = 256;
+/// The blocks below the ceiling have the first half of the classes.
+const CLASS_COUNT: usize = 2 * ZONE_CLASS_COUNT;
 
 /// Offset 0 is in the header, so it is never a block.
 const NO_BLOCK: usize = 0;
@@ -21,6 +23,8 @@ pub(super) struct FreeSpace {
     occupied_classes: [u64; CLASS_COUNT / 64],
     /// Set for the first and the last word of each free block.
     boundaries: Vec<u64>,
+    /// A block that starts here or above is taken only if no lower one is large enough.
+    ceiling: usize,
     /// Words from here to the end of the file are free, and in no list.
     pub(super) top: usize,
     /// A lower bound on the words of records and trie nodes that the lists can supply.
@@ -52,11 +56,37 @@ fn replace_link(memory: &mut MemoryWriter, offset: usize, size: usize, link: usi
 impl FreeSpace {
     pub(super) fn new(top: usize) -> Self {
         let (heads, occupied_classes) = ([0; CLASS_COUNT], [0; CLASS_COUNT / 64]);
-        Self { heads, occupied_classes, boundaries: vec![0; top / 64 + 1], top, usable_word_count: 0 }
+        Self {
+            heads,
+            occupied_classes,
+            boundaries: vec![0; top / 64 + 1],
+            ceiling: usize::MAX,
+            top,
+            usable_word_count: 0,
+        }
     }
 
     pub(super) fn get_private_bytes(&self) -> usize {
         size_of_val(self.boundaries.as_slice())
+    }
+
+    pub(super) fn get_ceiling(&self) -> usize {
+        self.ceiling
+    }
+
+    /// Makes allocations prefer the free blocks below `ceiling`. It costs a step for each free block.
+    pub(super) fn set_ceiling(&mut self, memory: &mut MemoryWriter, ceiling: usize) {
+        let mut blocks = self.list_blocks(memory);
+        blocks.retain(|&(offset, _)| (offset < ceiling) != (offset < self.ceiling));
+        blocks.iter().for_each(|&(offset, size)| self.unlink(memory, offset, size));
+        self.ceiling = ceiling;
+        blocks.iter().for_each(|&(offset, size)| self.link(memory, offset, size));
+        self.boundaries.truncate(self.top / 64 + 1);
+        self.boundaries.shrink_to_fit();
+    }
+
+    fn get_list(&self, offset: usize, size: usize) -> usize {
+        get_class(size) + if offset < self.ceiling { 0 } else { ZONE_CLASS_COUNT }
     }
 
     /// Returns the size of the block that starts at `offset`, if it is free.
@@ -79,16 +109,18 @@ impl FreeSpace {
     pub(super) fn has_block(&self, size: usize, other_word_count: usize) -> bool {
         // A block in the class of `size`, which spans an eighth of it, may be missed.
         let class = get_class((size + size / 8 + UNUSABLE_WORDS).saturating_add(other_word_count));
-        self.find_occupied_class(class + 1).is_some()
+        class < ZONE_CLASS_COUNT
+            && [class, class + ZONE_CLASS_COUNT].iter().any(|&class| self.find_higher_class(class).is_some())
     }
 
     /// Takes `size` words from the smallest class that has a large enough block.
     pub(super) fn take_listed(&mut self, memory: &mut MemoryWriter, size: usize) -> Option<usize> {
-        let class = get_class(size);
-        let mut offset = self.heads[class] as usize;
-        if offset == NO_BLOCK || load_size(memory, offset) < size {
-            offset = self.heads[self.find_occupied_class(class + 1)?] as usize;
-        }
+        let find_block = |class: usize| {
+            let offset = self.heads[class] as usize;
+            let fits = offset != NO_BLOCK && load_size(memory, offset) >= size;
+            if fits { Some(offset) } else { Some(self.heads[self.find_higher_class(class)?] as usize) }
+        };
+        let offset = find_block(get_class(size)).or_else(|| find_block(get_class(size) + ZONE_CLASS_COUNT))?;
         let block_size = load_size(memory, offset);
         self.unlink(memory, offset, block_size);
         if block_size > size {
@@ -136,8 +168,10 @@ impl FreeSpace {
         self.link(memory, offset, end - offset);
     }
 
-    fn find_occupied_class(&self, first_class: usize) -> Option<usize> {
-        (first_class / 64..self.occupied_classes.len()).find_map(|index| {
+    /// Returns the next class after `class` in its zone that has a block.
+    fn find_higher_class(&self, class: usize) -> Option<usize> {
+        let first_class = class + 1;
+        (first_class / 64..first_class.next_multiple_of(ZONE_CLASS_COUNT) / 64).find_map(|index| {
             let classes = self.occupied_classes[index] & u64::MAX << first_class.saturating_sub(index * 64);
             (classes != 0).then(|| index * 64 + classes.trailing_zeros() as usize)
         })
@@ -160,7 +194,7 @@ impl FreeSpace {
             return;
         }
         self.usable_word_count += size.saturating_sub(UNUSABLE_WORDS);
-        let class = get_class(size);
+        let class = self.get_list(offset, size);
         let next = std::mem::replace(&mut self.heads[class], offset as u32) as usize;
         self.occupied_classes[class / 64] |= 1 << (class % 64);
         store_link(memory, offset, size, next);
@@ -177,7 +211,7 @@ impl FreeSpace {
             return;
         }
         self.usable_word_count -= size.saturating_sub(UNUSABLE_WORDS);
-        let class = get_class(size);
+        let class = self.get_list(offset, size);
         let (previous, next) = (memory.load(offset + 1) as u32 as usize, memory.load(offset) as u32 as usize);
         // The `previous` link of a list's head is not maintained, which saves a cache miss on each allocation.
         if self.heads[class] as usize == offset {

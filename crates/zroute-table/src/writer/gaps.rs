@@ -142,7 +142,7 @@ impl Writer {
         }
     }
 
-    fn publish_gap_list(&mut self) {
+    pub(super) fn publish_gap_list(&mut self) {
         let (entry_count, insertion_count) = (self.gaps.entries.len(), self.rows.pending_insertion_count);
         // The list must not take the space that the uncommitted changes have reserved.
         if entry_count > MAX_GAP_ENTRIES

@@ -8,6 +8,7 @@ mod commit_point;
 mod compaction;
 mod creation;
 mod directory;
+mod evacuation;
 mod file;
 mod free_space;
 mod gaps;
@@ -25,6 +26,7 @@ mod reopen_tests;
 mod route_counts;
 mod rows;
 mod saved_state;
+mod shrinking;
 mod template_index;
 mod templates;
 #[cfg(test)]
@@ -49,6 +51,7 @@ use self::{
     hosts::{Allowance, Hosts},
     prefetch::PathScratch,
     rows::{RowStore, visit_batches},
+    shrinking::Shrinking,
     templates::MAX_TEMPLATE_OVERHEAD_WORDS,
     topology::Topology,
     trie::Tries,
@@ -87,6 +90,7 @@ pub struct Writer {
     uncommitted_owners: Vec<OwnerIndex>,
     /// Where a compaction continues.
     sweep_cursor: Option<usize>,
+    shrinking: Option<Box<Shrinking>>,
     /// Where the file is, or where [`Self::publish`] will put it.
     path: Option<PathBuf>,
     is_published: bool,
@@ -108,6 +112,7 @@ impl Writer {
             path_scratch,
             uncommitted_owners: Vec::new(),
             sweep_cursor: None,
+            shrinking: None,
             path: None,
             is_published: false,
         }

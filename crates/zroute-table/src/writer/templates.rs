@@ -120,7 +120,7 @@ impl Templates {
     }
 
     #[cold]
-    fn resize_index(&mut self, row_count: usize) {
+    pub(super) fn resize_index(&mut self, row_count: usize) {
         self.index = TemplateIndex::with_capacity(row_count);
         for (template, usage) in self.usages.iter().enumerate().filter(|(_, usage)| usage.record_count > 0) {
             self.index.insert(usage.hash, template);
@@ -202,17 +202,26 @@ impl Templates {
         }
         let index = Some(self.usages.len()).filter(|&index| index < MAX_TEMPLATES)?;
         if index == self.slots.count {
-            let count = get_next_slot_count(index);
-            let slots = Span { offset: heap.allocate(count), count };
-            heap.memory.copy_words(self.slots.offset, slots.offset, index);
-            heap.memory.publish(header::TEMPLATES, slots.encode());
-            if index > 0 {
-                heap.retire(self.slots.offset, index);
-            }
-            self.slots = slots;
+            self.move_slots(heap, get_next_slot_count(index));
         }
         self.usages.push(Usage::default());
         Some(index)
+    }
+
+    /// Copies the template table to a new block of `count` slots.
+    pub(super) fn move_slots(&mut self, heap: &mut Heap, count: usize) {
+        let slots = Span { offset: heap.allocate(count), count };
+        heap.memory.copy_words(self.slots.offset, slots.offset, self.slots.count);
+        heap.memory.publish(header::TEMPLATES, slots.encode());
+        if self.slots.count > 0 {
+            heap.retire(self.slots.offset, self.slots.count);
+        }
+        self.slots = slots;
+    }
+
+    /// Returns the offset of the slot of `template` if that is in use, or `None` if no later one has ever been.
+    pub(super) fn find_used_slot(&self, template: usize) -> Option<Option<usize>> {
+        Some((self.usages.get(template)?.record_count > 0).then_some(self.slots.offset + template))
     }
 
     /// Counts a record of `template` that has just been retired.

@@ -25,6 +25,7 @@ use super::member_log::MemberLog;
 use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
 use super::route_counts::RouteCountLog;
+use super::table_shrinking::TableShrinking;
 use super::trace::Trace;
 use super::vm_generation::{draw_system_seed, open_vm_generation};
 use super::watchdog::Heartbeat;
@@ -72,6 +73,7 @@ pub(crate) struct Driver {
     pub(super) survey: Option<(u64, async_mpsc::Sender<(NodeId, SurveyReport)>)>,
     member_log: MemberLog,
     route_count_log: RouteCountLog,
+    table_shrinking: TableShrinking,
     vm_generation: Option<VmGeneration>,
     pending_writes: HashMap<WriteId, WriteCallback>,
     next_write_id: u64,
@@ -106,6 +108,7 @@ impl Driver {
             survey: None,
             member_log: MemberLog::default(),
             route_count_log: RouteCountLog::default(),
+            table_shrinking: TableShrinking::default(),
             vm_generation: open_vm_generation(),
             pending_writes: HashMap::new(),
             next_write_id: 0,
@@ -142,6 +145,7 @@ impl Driver {
             self.handle_events()?;
             self.send_check_updates()?;
             self.renew_freshness();
+            let deadline = deadline.min(self.table_shrinking.advance(self.advance_time, self.node.table_mut()));
             let has_more_work =
                 self.run_queries(&mut queues)? || !queues.commands.is_empty() || self.has_pending_pages();
             let deadline =

@@ -29,6 +29,7 @@ mod row_reads;
 mod seeds;
 mod startup;
 mod table_location;
+mod table_shrinking;
 mod tasks;
 mod trace;
 mod views;

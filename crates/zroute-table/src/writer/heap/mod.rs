@@ -16,7 +16,7 @@ use std::{
 use arc_swap::ArcSwap;
 
 use super::{
-    bit_set::BitSet,
+    bit_set::{BitSet, iter_set_bits},
     block_cache::{BlockCache, PrefetchCounts},
     free_space::FreeSpace,
 };
@@ -135,6 +135,13 @@ impl Heap {
         let index = self.record_map.offset + offset / 64;
         let word = self.memory.load(index) & !(1 << (offset % 64)) | u64::from(is_current) << (offset % 64);
         self.memory.publish(index, word);
+    }
+
+    /// Yields the offsets of the current records from `start` on, which is a multiple of 64, to `end`.
+    pub(super) fn iter_records(&self, start: usize, end: usize) -> impl Iterator<Item = usize> {
+        let indexes = start / 64..end.div_ceil(64).min(self.record_map.count);
+        let words = indexes.map(|index| self.memory.load(self.record_map.offset + index));
+        iter_set_bits(words).map(move |index| start + index)
     }
 
     /// Returns the offset of the last current record that starts at or before `offset`.
@@ -323,6 +330,12 @@ impl Heap {
         while self.reclaim(0) || self.evict_cached_blocks(0) {}
     }
 
+    /// See [`FreeSpace::set_ceiling`].
+    pub(super) fn set_ceiling(&mut self, ceiling: usize) {
+        while self.evict_cached_blocks(0) {}
+        self.free_space.set_ceiling(&mut self.memory, ceiling);
+    }
+
     /// Makes every read in progress retry.
     pub(super) fn invalidate_reads(&mut self) {
         // Renumbering the blocks takes the reclaimed count past every unlinked count that a reader can hold.
@@ -359,7 +372,9 @@ impl Heap {
         self.reclaimed_count += block_count as u64;
         self.publish_reclaimed_count();
         let blocks = self.retired.drain(..block_count).map(|(offset, size)| (offset as usize, size as usize));
-        let uncached: Vec<_> = blocks.filter(|&(offset, size)| !self.cache.insert(offset, size)).collect();
+        let ceiling = self.free_space.get_ceiling();
+        let uncached: Vec<_> =
+            blocks.filter(|&(offset, size)| offset >= ceiling || !self.cache.insert(offset, size)).collect();
         self.free_space.release_all(&mut self.memory, &uncached);
         if self.retired.capacity() > 4 * self.retired.len().max(RECLAIM_BATCH_BLOCKS) {
             self.retired.shrink_to(2 * self.retired.len());

@@ -383,7 +383,7 @@ impl Topology {
         (self.owner_table, self.has_format_2_owners) = (new, false);
     }
 
-    fn write_region_table(&mut self, heap: &mut Heap) {
+    pub(super) fn write_region_table(&mut self, heap: &mut Heap) {
         let size = self.regions.iter().map(|region| 1 + get_name_size(region.name.len())).sum();
         let table = Span { offset: heap.allocate(size), count: self.regions.len() };
         let mut name_offset = table.offset + table.count;
