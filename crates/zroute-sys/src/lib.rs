@@ -63,12 +63,25 @@ pub fn decode_utf8(bytes: &[u8]) -> Option<&str> {
     if is_ascii { Some(unsafe { str::from_utf8_unchecked(bytes) }) } else { str::from_utf8(bytes).ok() }
 }
 
-/// Starts loading the cache line at `address`, without waiting for it. Any address is allowed.
+/// Starts loading the cache line at `address` into the second-level cache, without waiting for it. Any address is allowed.
+///
+/// That cache tracks several times as many misses as the first, which drops the prefetches beyond its limit.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "stable Rust has no other prefetch"))]
 pub fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is a hint that never faults, and every x86-64 processor has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T1);
+    }
+}
+
+/// Like [`prefetch_address`], into the first-level cache. It is for a few lines that are read at once.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "stable Rust has no other prefetch"))]
+pub fn prefetch_next_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as above.
     unsafe {
         std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
     }

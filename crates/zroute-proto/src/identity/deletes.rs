@@ -192,6 +192,9 @@ impl Deletes {
     /// Returns all registers, and the tombstones that are not `seen`.
     pub(crate) fn copy_unseen(&self, seen: &DotSet) -> Vec<WriterDeletes> {
         let copy_writer = |deletes: &WriterDeletes| {
+            if !seen.has_writer(deletes.writer) {
+                return deletes.clone();
+            }
             let unseen =
                 deletes.tombstones.iter().filter(|(version, _)| !seen.contains(deletes.writer.get_dot(*version)));
             WriterDeletes { tombstones: unseen.collect(), ..*deletes }

@@ -13,7 +13,7 @@ use crate::data::stream::ChangeStream;
 use crate::data::transaction::Transaction;
 use crate::environment::Environment;
 
-/// The transactions that are prefetched together. More would evict their own state from the first-level cache.
+/// The transactions that are prefetched together. Their state takes about 200 KiB of the second-level cache.
 const PREFETCHED_TRANSACTIONS: usize = 64;
 
 #[derive(Debug, Default)]

@@ -346,3 +346,9 @@ pub(crate) fn prefetch_record(words: Words<'_>, offset: usize) {
     words.prefetch(offset + 8);
     words.prefetch(offset + 10);
 }
+
+/// Like [`prefetch_record`], for one of the many records of a writer's batch. It covers thirteen words.
+#[inline]
+pub(crate) fn prefetch_batched_record(words: Words<'_>, offset: usize) {
+    [offset, offset + 8, offset + 12].into_iter().for_each(|index| words.prefetch_batched(index));
+}

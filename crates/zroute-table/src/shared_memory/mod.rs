@@ -190,6 +190,12 @@ impl Memory {
     }
 }
 
+/// Yields the first word of each cache line of a range.
+#[inline(always)]
+fn iter_cache_lines(start: usize, word_count: usize) -> impl Iterator<Item = usize> {
+    (start / CACHE_LINE_WORDS..(start + word_count).div_ceil(CACHE_LINE_WORDS)).map(|line| line * CACHE_LINE_WORDS)
+}
+
 /// Bounds-checked, load-only access to a range of a table.
 #[derive(Clone, Copy)]
 pub(crate) struct Words<'a>(&'a [AtomicU64]);
@@ -238,17 +244,25 @@ impl<'a> Words<'a> {
     /// Prefetches every cache line of a range.
     #[inline]
     pub(crate) fn prefetch_range(self, start: usize, word_count: usize) {
-        let mut index = start - start % CACHE_LINE_WORDS;
-        while index < start + word_count {
-            self.prefetch(index);
-            index += CACHE_LINE_WORDS;
-        }
+        iter_cache_lines(start, word_count).for_each(|index| self.prefetch(index));
     }
 
     /// Starts loading the cache line of a word, without waiting for it. `index` may be out of bounds.
     #[inline]
     pub(crate) fn prefetch(self, index: usize) {
+        zroute_sys::prefetch_next_address(self.0.as_ptr().wrapping_add(index));
+    }
+
+    /// Like [`Self::prefetch`], for one of the many lines of a writer's batch.
+    #[inline]
+    pub(crate) fn prefetch_batched(self, index: usize) {
         zroute_sys::prefetch_address(self.0.as_ptr().wrapping_add(index));
+    }
+
+    /// Like [`Self::prefetch_batched`], for every cache line of a range.
+    #[inline]
+    pub(crate) fn prefetch_batched_range(self, start: usize, word_count: usize) {
+        iter_cache_lines(start, word_count).for_each(|index| self.prefetch_batched(index));
     }
 }
 

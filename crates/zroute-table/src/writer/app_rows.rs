@@ -16,7 +16,7 @@ use crate::{
     layout::{
         directory::{TrieKind, find_slot},
         hash_label,
-        record::prefetch_record,
+        record::prefetch_batched_record,
         trie::{Branch, Entry, Key, Kind, Link, load_list},
     },
 };
@@ -150,7 +150,7 @@ impl Writer {
                     continue;
                 }
             };
-            offsets.iter().for_each(|&offset| prefetch_record(words, offset));
+            offsets.iter().for_each(|&offset| prefetch_batched_record(words, offset));
             let mut rows =
                 Vec::from_iter(offsets.iter().map(|&offset| (self.rows.create_toggle(&self.heap, offset).key, offset)));
             rows.sort_unstable();

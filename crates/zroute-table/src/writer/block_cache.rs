@@ -82,8 +82,8 @@ impl BlockCache {
                     blocks.push((offset as usize, size));
                 }
             }
-            blocks.iter().for_each(|&(offset, _)| words.prefetch(offset));
-            blocks.iter().for_each(|&(offset, size)| words.prefetch_range(offset, size));
+            blocks.iter().for_each(|&(offset, _)| words.prefetch_batched(offset));
+            blocks.iter().for_each(|&(offset, size)| words.prefetch_batched_range(offset, size));
             blocks.iter().for_each(|&(offset, _)| visit(offset));
         }
     }

@@ -142,8 +142,8 @@ impl FreeSpace {
     pub(super) fn release_all(&mut self, memory: &mut MemoryWriter, blocks: &[(usize, usize)]) {
         for batch in blocks.chunks(32) {
             for &(offset, size) in batch {
-                memory.get_words().prefetch(offset - 1);
-                memory.get_words().prefetch(offset + size);
+                memory.get_words().prefetch_batched(offset - 1);
+                memory.get_words().prefetch_batched(offset + size);
             }
             batch.iter().for_each(|&(offset, size)| self.release(memory, offset, size));
         }
@@ -217,7 +217,7 @@ impl FreeSpace {
         if self.heads[class] as usize == offset {
             self.heads[class] = next as u32;
             self.occupied_classes[class / 64] ^= u64::from(next == NO_BLOCK) << (class % 64);
-            memory.get_words().prefetch(next);
+            memory.get_words().prefetch_batched(next);
             return;
         }
         replace_link(memory, previous, size, next);

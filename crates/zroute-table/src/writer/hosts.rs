@@ -190,8 +190,8 @@ impl Hosts {
         let (mut key, mut deltas, mut start) = (Vec::new(), Vec::new(), 0);
         while let Some(hash) = changes.get(start).map(|change| change.hash) {
             if let Some(next) = changes.get(start + PREFETCH_DISTANCE) {
-                heap.memory.get_words().prefetch(get_home_bucket(self.directory.buckets, next.hash));
-                heap.memory.get_words().prefetch_range(next.record.offset as usize, 12);
+                heap.memory.get_words().prefetch_batched(get_home_bucket(self.directory.buckets, next.hash));
+                heap.memory.get_words().prefetch_batched_range(next.record.offset as usize, 12);
             }
             let length = changes[start..].iter().take_while(|change| change.hash == hash).count();
             let mut group = &mut changes[start..start + length];

@@ -89,7 +89,9 @@ impl Writer {
     pub fn prefetch_owner_journal(&self, owner: OwnerIndex) {
         let (block, range) = (self.load_journal_block(owner), self.load_journal_range(owner, OwnerField::JournalRange));
         let words = self.heap.memory.get_words();
-        [range.start, range.end, range.end + 7].into_iter().for_each(|index| words.prefetch(block.offset + index));
+        [range.start, range.end, range.end + 7]
+            .into_iter()
+            .for_each(|index| words.prefetch_batched(block.offset + index));
     }
 
     /// Frees the end of a block that is mostly unused. The journal must have no uncommitted changes.

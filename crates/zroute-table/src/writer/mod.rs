@@ -315,9 +315,9 @@ impl Writer {
     pub fn prefetch_owner(&self, owner: OwnerIndex) {
         self.rows.prefetch_owner(owner);
         let [first, last] = [OwnerField::Watermark, OwnerField::CommittedJournalRange];
-        [first, last]
-            .into_iter()
-            .for_each(|field| self.heap.memory.get_words().prefetch(self.topology.get_field_offset(owner, field)));
+        [first, last].into_iter().for_each(|field| {
+            self.heap.memory.get_words().prefetch_batched(self.topology.get_field_offset(owner, field))
+        });
     }
 
     /// Returns the owner's rows in an unspecified order, including uncommitted changes.

@@ -13,7 +13,7 @@ use crate::{
     error::ReadResult,
     layout::{
         directory::{find_slot, get_home_bucket},
-        record::prefetch_record,
+        record::prefetch_batched_record,
         trie::{Branch, Kind, LEVEL_COUNT, Link, load_node_length},
     },
 };
@@ -50,7 +50,7 @@ impl Writer {
         let (words, buckets) = (self.heap.memory.get_words(), self.directory.buckets);
         let PathScratch { cursors, next_cursors, compared_roots, sizes } = &mut self.path_scratch;
 
-        toggles.iter().for_each(|toggle| words.prefetch(get_home_bucket(buckets, toggle.app_hash)));
+        toggles.iter().for_each(|toggle| words.prefetch_batched(get_home_bucket(buckets, toggle.app_hash)));
         for (app, range) in split_range(toggles, 0..toggles.len() as u32, |toggle| toggle.app_hash) {
             let Some(link) = find_slot(words, buckets, app[0].app_hash, |_, root| Ok(Some(root)))? else { continue };
             cursors.push((link, range));
@@ -58,7 +58,7 @@ impl Writer {
         }
         sizes.clear();
         for level in 0..=LEVEL_COUNT {
-            cursors.iter().for_each(|(link, _)| words.prefetch(link.get_offset()));
+            cursors.iter().for_each(|(link, _)| words.prefetch_batched(link.get_offset()));
 
             for (link, range) in cursors.iter() {
                 let count_rows_after = |row_count: usize| {
@@ -73,13 +73,13 @@ impl Writer {
                     }
                     Kind::Branch => load_node_length(words, *link).map(|length| (1 + 2 * length, 1 + 2 * length))?,
                 };
-                words.prefetch_range(link.get_offset(), old_size);
+                words.prefetch_batched_range(link.get_offset(), old_size);
                 // A subtree of one row or none has no node.
                 sizes.extend((new_size > 2).then_some(get_node_block_size(new_size)));
             }
             for root in compared_roots.drain(..) {
                 // The app's name will be compared in this record.
-                prefetch_record(words, root.find_first_record(words)?);
+                prefetch_batched_record(words, root.find_first_record(words)?);
             }
             for (link, range) in cursors.drain(..).filter(|(link, _)| link.get_kind() == Kind::Branch) {
                 let branch = Branch::load(words, link, level)?;

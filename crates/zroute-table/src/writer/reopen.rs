@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     CapacityError, MAX_OWNERS, MAX_ROWS,
-    layout::{Span, directory::decode_slot, header, record::prefetch_record, topology::OwnerField},
+    layout::{Span, directory::decode_slot, header, record::prefetch_batched_record, topology::OwnerField},
     shared_memory::MemoryWriter,
 };
 
@@ -185,7 +185,7 @@ impl Writer {
         for (index, (app_hash, root)) in slots.iter().copied().map(decode_slot).enumerate() {
             slots
                 .get(index + PREFETCH_DISTANCE)
-                .inspect(|&&slot| prefetch_record(words, decode_slot(slot).1.get_offset()));
+                .inspect(|&&slot| prefetch_batched_record(words, decode_slot(slot).1.get_offset()));
             let (app, row_count) = validator.check_app(app_hash, root)?;
             if std::mem::replace(&mut previous_hash, app_hash) != app_hash {
                 apps_with_hash.clear();

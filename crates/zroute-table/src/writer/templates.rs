@@ -144,11 +144,11 @@ impl Templates {
     pub(super) fn prefetch_templates(&self, heap: &Heap, templates: &[usize]) {
         let words = heap.memory.get_words();
         for &template in templates {
-            words.prefetch(self.slots.offset + template);
+            words.prefetch_batched(self.slots.offset + template);
             zroute_sys::prefetch_address(self.usages.as_ptr().wrapping_add(template));
         }
         for &template in templates {
-            words.prefetch_range(heap.memory.load(self.slots.offset + template) as u32 as usize, TYPICAL_WORDS);
+            words.prefetch_batched_range(heap.memory.load(self.slots.offset + template) as u32 as usize, TYPICAL_WORDS);
         }
     }
 

@@ -5,7 +5,7 @@ use super::{
     rows::{AppRun, RowStore},
 };
 use crate::layout::directory::TrieKind;
-use crate::layout::record::prefetch_record;
+use crate::layout::record::prefetch_batched_record;
 use crate::layout::trie::{
     Branch, Entry, Key, Kind, LEVEL_COUNT, Link, MAX_LIST_ENTRIES, MAX_MIXED_LIST_ENTRIES, MIXED_OWNERS, Subtree,
     Total, encode_node_header, load_list,
@@ -199,7 +199,7 @@ impl TrieUpdate<'_> {
         }
         let entries = &self.tries.old_entries;
         // The list bursts: its rows and the toggles together build a branch from nothing.
-        entries.iter().for_each(|entry| prefetch_record(self.heap.memory.get_words(), entry.get_offset()));
+        entries.iter().for_each(|entry| prefetch_batched_record(self.heap.memory.get_words(), entry.get_offset()));
         if entries.is_empty() {
             return self.update_branch(None, level, toggles);
         }

@@ -16,7 +16,7 @@ use crate::{
     label::are_labels_equal,
     layout::{
         Span, header,
-        record::{Record, RecordHeader, prefetch_record},
+        record::{Record, RecordHeader, prefetch_batched_record},
         template::{MAX_TEMPLATES, TemplateHeader, decode_template, find_template},
         trie::{Branch, Entry, Key, Kind, Link, Subtree, decode_node_header, load_list},
     },
@@ -153,7 +153,7 @@ impl<'a> TrieValidator<'a> {
                     entries.len() > 1 && entries.is_sorted_by_key(|entry| entry.get_owner()),
                     "a list is too short or not sorted",
                 )?;
-                entries.iter().for_each(|entry| prefetch_record(words, entry.get_offset()));
+                entries.iter().for_each(|entry| prefetch_batched_record(words, entry.get_offset()));
                 for &entry in &entries {
                     require(
                         self.check_row(entry.get_offset(), level, prefix)? == entry,

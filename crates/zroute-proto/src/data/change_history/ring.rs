@@ -57,7 +57,7 @@ impl Ring {
         }
         // A record has many small stores, which would fill the store buffer while their line is loaded.
         let end = self.open_block.as_ptr_range().end;
-        PREFETCH_OFFSETS.iter().for_each(|&offset| zroute_sys::prefetch_address(end.wrapping_add(offset)));
+        PREFETCH_OFFSETS.iter().for_each(|&offset| zroute_sys::prefetch_next_address(end.wrapping_add(offset)));
         &mut self.open_block
     }
 

@@ -154,7 +154,7 @@ impl Heap {
 
     #[inline]
     pub(super) fn prefetch_mark(&self, offset: usize) {
-        self.memory.get_words().prefetch(self.record_map.offset + offset / 64);
+        self.memory.get_words().prefetch_batched(self.record_map.offset + offset / 64);
     }
 
     /// Returns the bytes of the file that are in use or between used blocks, plus the private bookkeeping.

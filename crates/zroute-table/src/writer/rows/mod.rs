@@ -28,7 +28,7 @@ use crate::{
         hash_id, hash_label,
         record::{
             ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, decode_origin, encode_record,
-            prefetch_record, replace_standing,
+            prefetch_batched_record, replace_standing,
         },
         trie::{Entry, Key},
     },
@@ -110,7 +110,8 @@ fn grow_index(records: &mut IdIndex, heap: &Heap, seed: u64, row_count: usize) -
 
 /// Yields the offsets in `records`, and prefetches the records that come next.
 fn prefetch_ahead<'a>(heap: &'a Heap, records: &'a IdIndex) -> impl Iterator<Item = u32> {
-    let mut upcoming = records.iter_offsets().map(|offset| prefetch_record(heap.memory.get_words(), offset as usize));
+    let mut upcoming =
+        records.iter_offsets().map(|offset| prefetch_batched_record(heap.memory.get_words(), offset as usize));
     upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
     records.iter_offsets().inspect(move |_| upcoming.next().unwrap_or_default())
 }
@@ -368,7 +369,7 @@ impl RowStore {
         self.index_byte_count -= records.get_byte_count();
         let mut upcoming = records.iter_offsets().skip(PREFETCH_DISTANCE);
         for offset in records.iter_offsets() {
-            upcoming.next().inspect(|&next| prefetch_record(heap.memory.get_words(), next as usize));
+            upcoming.next().inspect(|&next| prefetch_batched_record(heap.memory.get_words(), next as usize));
             self.discard_record(heap, offset as usize, hash_id(get_id(heap, offset), self.seed));
         }
     }

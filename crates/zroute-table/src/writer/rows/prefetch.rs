@@ -9,7 +9,7 @@ use crate::{
     OwnerIndex,
     layout::{
         hash_id, hash_label,
-        record::{RecordHeader, prefetch_record},
+        record::{RecordHeader, prefetch_batched_record},
     },
     shared_memory::WORD_BYTES,
     writer::{block_cache::PrefetchCounts, heap::Heap},
@@ -58,7 +58,7 @@ impl RowStore {
         let searches = || batch.iter().map(|change| &self.get_owner(change.owner).records).zip(&id_hashes);
         searches().for_each(|(records, id_hash)| records.prefetch_bucket(*id_hash));
         searches().for_each(|(records, id_hash)| offsets.push(records.find(*id_hash, |_| true).map(|found| found.1)));
-        offsets.iter().flatten().for_each(|&offset| prefetch_record(heap.memory.get_words(), offset as usize));
+        offsets.iter().flatten().for_each(|&offset| prefetch_batched_record(heap.memory.get_words(), offset as usize));
         for &offset in offsets.iter().flatten() {
             if let Some(template) = RecordHeader(heap.memory.load(offset as usize)).get_template() {
                 templates.push(template);
