@@ -284,9 +284,10 @@ impl Store {
     }
 
     /// Marks the captured changes as those of a transaction whose header has `commit_time_ms`.
-    pub(crate) fn set_captured_transaction_age(&mut self, commit_time_ms: u64, now_ms: u64) {
+    #[inline]
+    pub(crate) fn set_captured_transaction_age(&mut self, commit_time_ms: u64, get_now_ms: impl FnOnce() -> u64) {
         if let Some(captured) = self.captured.as_mut().filter(|captured| !captured.changes.is_empty()) {
-            let age_ms = if commit_time_ms == 0 { 0 } else { now_ms.saturating_sub(commit_time_ms) };
+            let age_ms = if commit_time_ms == 0 { 0 } else { get_now_ms().saturating_sub(commit_time_ms) };
             captured.transaction_age = Some(Duration::from_millis(age_ms));
         }
     }

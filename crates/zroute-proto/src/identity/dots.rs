@@ -139,7 +139,12 @@ impl DotSet {
 
     /// Returns the highest version of any writer plus one, or 0 for an empty set.
     pub fn get_version_end(&self) -> u64 {
-        self.iter_ranges().map(|range| range.end).max().unwrap_or(0)
+        let (mut ranges, mut version_end) = (self.0.get_ranges(), 0);
+        while let Some(last) = ranges.last().map(DotRange::unpack) {
+            version_end = version_end.max(last.end);
+            ranges = &ranges[..ranges.partition_point(|range| range.start < last.writer.get_dot(0).pack())];
+        }
+        version_end
     }
 
     /// Returns the highest version of `writer` plus one, or 0 if the set has none.
@@ -372,6 +377,7 @@ mod tests {
             prop_assert_eq!(left_set.difference(&right_set), left.difference(&right).copied().collect());
             prop_assert_eq!(left_set.is_superset(&right_set), left.is_superset(&right));
             prop_assert_eq!(left_set.intersects(&right_set), !left.is_disjoint(&right));
+            prop_assert_eq!(left_set.get_version_end(), left.iter().map(|dot| dot.version + 1).max().unwrap_or(0));
             prop_assert_eq!(left_set.count_dots(), left.len() as u64);
             for &dot in &right {
                 prop_assert_eq!(left_set.contains(dot), left.contains(&dot));

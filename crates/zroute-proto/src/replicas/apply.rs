@@ -387,7 +387,7 @@ impl ReplicaStore {
         }
         self.update_gap(index);
         self.hide_undone_withdrawals(env, index);
-        self.store.set_captured_transaction_age(header.commit_time_ms, env.get_unix_time_ms());
+        self.store.set_captured_transaction_age(header.commit_time_ms, || env.get_unix_time_ms());
         self.queue_row_events(env, index, &dot_set);
         if !self.members[index].replica.history.is_of_live_boot(dots.writer.get_dot(dots.start)) {
             self.detect_reboot(env, index, &dot_set);

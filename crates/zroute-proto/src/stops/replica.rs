@@ -62,9 +62,17 @@ impl ReplicaStops {
     pub(super) fn add_live_stop(&mut self, last_dot: Dot) {
         if self.covered.is_none_or(|covered| last_dot.version >= covered.stop_end)
             && self.live_stops.len() < MAX_LIVE_STOPS
-            && let Err(position) = self.live_stops.binary_search_by_key(&last_dot.version, |dot| dot.version)
+            && let Err(position) = self.find_live_stop(last_dot.version)
         {
             self.live_stops.insert(position, last_dot);
+        }
+    }
+
+    /// Searches `live_stops`. Nearly every new one belongs at the end.
+    fn find_live_stop(&self, version: u64) -> Result<usize, usize> {
+        match self.live_stops.last() {
+            Some(last) if last.version >= version => self.live_stops.binary_search_by_key(&version, |dot| dot.version),
+            _ => Err(self.live_stops.len()),
         }
     }
 

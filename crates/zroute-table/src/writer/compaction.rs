@@ -45,9 +45,14 @@ enum Block {
 type OtherBlocks = BTreeMap<usize, (Block, usize)>;
 
 impl Writer {
+    /// Returns whether no change awaits a commit.
+    pub(super) fn can_move_blocks(&self) -> bool {
+        self.rows.toggles.is_empty() && self.rows.host_changes.is_empty() && !self.has_uncommitted_changes()
+    }
+
     /// Runs one step of a sweep, if one is due. Returns whether more remain.
     pub(super) fn compact_next_blocks(&mut self) -> bool {
-        if !self.rows.toggles.is_empty() || !self.rows.host_changes.is_empty() || self.has_uncommitted_changes() {
+        if !self.can_move_blocks() {
             return false;
         }
         let request = self.heap.refused_word_count.take();

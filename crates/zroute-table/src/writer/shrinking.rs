@@ -41,10 +41,12 @@ impl Writer {
     /// Runs one step of moving an [oversized](Self::is_oversized) table to a shorter file, which open readers follow.
     /// Returns the time until the next step, or `None` after the last.
     ///
-    /// Any changes may come between two steps. A step commits them, and ends their reservation. After an error, such as no
+    /// Any changes may come between two steps. A step waits for their commit, and ends a reservation. After an error, such as no
     /// space for both files, the table continues in its file.
     pub fn shrink_file(&mut self) -> io::Result<Option<Duration>> {
-        self.commit();
+        if !self.can_move_blocks() {
+            return Ok(Some(Duration::ZERO));
+        }
         self.host_allowance = Allowance::UNRESERVED;
         let result = match self.shrinking.take() {
             Some(step) => self.run_shrinking_step(*step),

@@ -61,6 +61,7 @@ pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};
 pub(crate) use self::quarantine::{MAX_SAMPLE_BYTES, Quarantine, WRITE_REJECTION_REASONS};
 pub(crate) use self::row_reads::{PageBatch, ScanCursor};
 pub(crate) use self::startup::{AgentInputs, PreparedAgent, RunningAgent};
+pub(crate) use self::table_shrinking::TableShrinking;
 pub(crate) use self::tasks::{EssentialTasks, spawn_thread};
 pub(crate) use self::views::Completeness;
 

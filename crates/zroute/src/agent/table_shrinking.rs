@@ -15,7 +15,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(300);
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Default)]
-pub(super) enum TableShrinking {
+pub(crate) enum TableShrinking {
     #[default]
     Idle,
     Waiting(Time),
@@ -24,7 +24,7 @@ pub(super) enum TableShrinking {
 
 impl TableShrinking {
     /// Runs a step if one is due, and returns the time of the next.
-    pub(super) fn advance(&mut self, now: Time, table: &mut Writer) -> Time {
+    pub(crate) fn advance(&mut self, now: Time, table: &mut Writer) -> Time {
         *self = match *self {
             Self::Idle | Self::Waiting(_) if !table.is_oversized() => Self::Idle,
             Self::Idle => Self::Waiting(now + rand::random_range(DELAY_RANGE)),
@@ -42,5 +42,29 @@ impl TableShrinking {
             Self::Idle => Time::MAX,
             Self::Waiting(time) | Self::Running(time) => time,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_table_shrinks_after_the_delay() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("table");
+        let mut table = Writer::create_with_capacity(&path, 40 << 20).unwrap();
+        let mut shrinking = TableShrinking::default();
+        assert_eq!(shrinking.advance(Time::ZERO, &mut table), Time::MAX);
+        table.publish().unwrap();
+        let start_time = shrinking.advance(Time::ZERO, &mut table);
+        assert!(DELAY_RANGE.contains(&start_time));
+        assert_eq!(shrinking.advance(start_time / 2, &mut table), start_time);
+        let mut time = start_time;
+        while time < DELAY_RANGE.end + Duration::from_secs(1) {
+            time = shrinking.advance(time, &mut table);
+        }
+        assert_eq!(path.metadata().unwrap().len(), 2 << 20);
+        assert_eq!(shrinking.advance(time, &mut table), Time::MAX);
     }
 }

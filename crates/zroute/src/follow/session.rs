@@ -180,6 +180,7 @@ impl<'a> Follower<'a> {
     }
 
     async fn run_maintenance(&self) -> Infallible {
+        let mut shrinking = crate::agent::TableShrinking::default();
         loop {
             let error = self.replica.borrow_mut().maintain_table().err();
             self.set_warning(
@@ -187,7 +188,8 @@ impl<'a> Follower<'a> {
                 error.map(|error| format!("cannot recreate the deleted table file: {error}")),
             );
             self.publish_status(&self.replica.borrow());
-            sleep(MAINTENANCE_INTERVAL).await;
+            let delay = self.replica.borrow_mut().shrink_table(read_boot_clock(), &mut shrinking);
+            sleep(delay.min(MAINTENANCE_INTERVAL)).await;
         }
     }
 

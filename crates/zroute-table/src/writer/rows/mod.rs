@@ -357,8 +357,8 @@ impl RowStore {
         let records = self.get_records_mut(slot.owner);
         records.remove(id_hash, position);
         let previous_size = records.get_byte_count();
-        if records.get_capacity() > 6 * (records.get_row_count() + 8) {
-            resize_index(records, heap, seed, 2 * records.get_row_count());
+        if records.get_capacity() > 3 * (records.get_row_count() + 8) {
+            resize_index(records, heap, seed, records.get_row_count() + records.get_row_count() / 4);
         }
         self.index_byte_count -= previous_size - records.get_byte_count();
         self.discard_record(heap, offset, id_hash);

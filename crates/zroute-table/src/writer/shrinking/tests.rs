@@ -95,6 +95,7 @@ fn file_shrinks_beside_changes_and_lookups_and_keeps_everything() {
         });
         let result = (2..).find_map(|version| {
             write_row(&mut writer, OwnerIndex(0), 0, version);
+            writer.commit();
             writer.shrink_file().map_or_else(|error| Some(Err(error)), |delay| delay.is_none().then_some(Ok(())))
         });
         is_finished.store(true, Ordering::Relaxed);

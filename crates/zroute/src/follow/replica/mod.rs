@@ -353,6 +353,11 @@ impl Replica {
         self.table.restore_path()
     }
 
+    /// Runs a step of `shrinking` if one is due, and returns the time until the next.
+    pub(super) fn shrink_table(&mut self, now: Duration, shrinking: &mut crate::agent::TableShrinking) -> Duration {
+        shrinking.advance(now, &mut self.table).saturating_sub(now)
+    }
+
     /// Returns the owners that are masked because the upstream is behind this table.
     pub(super) fn iter_lagging_owners(&self, now: Duration) -> impl Iterator<Item = &Head> {
         let masked = self.pending.values().filter(move |pending| pending.valid_time + MASK_TIMEOUT <= now);
