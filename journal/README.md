@@ -28,6 +28,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
 | [forwarding-before-applying](design/forwarding-before-applying.md) | Sending a large transaction before applying it |
 | [columns](design/columns.md) | Encoding changes in columns |
+| [apply](design/apply.md) | What a receiver pays for a change, and returning the memory of deleted rows |
 
 ## Repair and recovery
 

@@ -3,6 +3,8 @@
 //! A node that has slept for one batch has little in its caches, and each item would wait for about six misses in
 //! turn. Each step here is a short loop over all items, in which they overlap. See `journal/measurements/roofline.md`.
 
+use std::hint::black_box;
+
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
@@ -37,8 +39,12 @@ impl Flooder {
 }
 
 pub(super) fn prefetch_members(cx: &Context<'_>, indexes: impl Iterator<Item = OwnerIndex>) {
-    for index in indexes {
-        cx.replicas.prefetch_member(index);
-        cx.replicas.get_table().prefetch_owner(index);
+    for member in indexes.map(|index| &cx.replicas[index]) {
+        black_box((
+            member.replica.history.get_lineage().get_last_writer(),
+            member.replica.digest,
+            member.replica.get_seen().is_empty(),
+        ));
+        black_box((member.live_limiter, member.change_count, member.quarantined.is_some(), member.is_purged));
     }
 }
