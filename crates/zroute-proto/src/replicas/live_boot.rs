@@ -16,7 +16,7 @@ use super::owner_state::{Confirmation, OwnerState};
 use crate::durations::WITHDRAWAL_TIMEOUT;
 use crate::environment::Environment;
 use crate::identity::dots::DotSet;
-use crate::identity::lineage::WriterRecord;
+use crate::identity::lineage::{Lineage, WriterRecord};
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::LinkRecord;
 
@@ -47,10 +47,12 @@ pub(super) struct PendingBoot {
     is_reported_dead: bool,
 }
 
-/// Returns whether `dots` has a change by `writer`. Its record alone shows no reboot, since a copy of a live server
-/// announces one too.
-fn has_change(writer: &WriterRecord, dots: &DotSet) -> bool {
-    dots.get_writer_end(writer.id) > writer.start + 1
+/// Returns whether `dots` has a change by `last` or by one of its predecessors in that boot. A record alone shows no
+/// reboot, since a copy of a live server announces one too.
+fn has_change(lineage: &Lineage, last: &WriterRecord, dots: &DotSet) -> bool {
+    std::iter::successors(Some(last), |writer| lineage.find_record(writer.parent?))
+        .take_while(|writer| writer.boot_id == last.boot_id)
+        .any(|writer| dots.get_writer_end(writer.id) > writer.start + 1)
 }
 
 impl OwnerState {
@@ -79,7 +81,7 @@ impl OwnerState {
         // After the loss of a disk, the new boot's writer is concurrent with the last one.
         let mut leaves = lineage.iter_leaves().filter_map(|id| lineage.find_record(id));
         let has_written =
-            leaves.any(|leaf| leaf.boot_id == pending.boot_id && has_change(leaf, self.replica.get_seen()));
+            leaves.any(|leaf| leaf.boot_id == pending.boot_id && has_change(lineage, leaf, self.replica.get_seen()));
         !pending.is_reported_dead
             && ((has_written && now >= self.contested_until)
                 || (!self.is_established && !self.is_record_outdated(pending.boot_id)))
@@ -125,7 +127,7 @@ impl ReplicaStore {
         if index != env.own_index
             && member.confirmation == Confirmation::Confirmed
             && lineage.is_after_all_others(lineage.get_last_writer())
-            && lineage.find_record(lineage.get_last_writer()).is_some_and(|last| has_change(last, dots))
+            && lineage.find_record(lineage.get_last_writer()).is_some_and(|last| has_change(lineage, last, dots))
             && env.now >= member.contested_until
             && member.is_record_outdated(history.get_live_boot_id())
         {
@@ -181,5 +183,22 @@ mod tests {
             let visibility = replicas[index].visibility;
             assert_eq!((visibility.routes, visibility.may_lack_rows), (expected, boot_id != BOOT_ID));
         }
+    }
+
+    #[test]
+    fn change_of_a_later_boot_hides_a_confirmed_owner_although_a_writer_without_changes_follows() {
+        let mut fixture = Fixture::new();
+        let index = fixture.add_peer();
+        let Fixture { env, replicas, .. } = &mut fixture;
+        replicas.mark_alive(env, index, START);
+        replicas.accept_head(env, index, create_head(0), START);
+        let (id, parent, added, boot_id) = (WriterId(8), Some(WRITER), create_coverage(0), BOOT_ID + 1);
+        let first = WriterRecord { id, start: 2000, boot_id, parent, added, ..create_writer_record() };
+        let added = id.get_dots(2000..2002).into();
+        let last = WriterRecord { id: WriterId(9), start: 3000, parent: Some(id), added, ..first.clone() };
+        replicas.add_writers(env, index, &[first, last]);
+        assert_eq!(replicas[index].visibility.routes, OwnerVisibility::Routable);
+        replicas.detect_reboot(env, index, &id.get_dots(2000..2002).into());
+        assert_eq!(replicas[index].visibility.routes, OwnerVisibility::Hidden);
     }
 }
