@@ -11,6 +11,7 @@ use std::io::Read;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
+use zroute_sys::map_ahead;
 use zroute_table::WRITER_ID_LIMIT;
 
 use crate::data::change::validate_changes;
@@ -18,7 +19,7 @@ use crate::data::compression::{append_fast_block, read_block};
 use crate::data::label::{NodeId, is_label};
 use crate::data::rope::Rope;
 use crate::data::snapshot::Snapshot;
-use crate::data::stream::{ChangeStream, PrefixValidation, Validation};
+use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::TransactionHeader;
 use crate::encoding::{decode, encode_into, to_bytes, verify_checksum};
 use crate::identity::dots::{DotRange, DotSet, WriterId};
@@ -32,6 +33,10 @@ const MAX_FRAME_BYTES: usize = 64 << 20;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// The allocator maps a larger buffer by itself, with a page fault for each page.
 const MAX_PRESIZED_BYTES: usize = 250 << 10;
+
+/// The frames that one thread decodes, and the threads. Together they cover the pages of a largest owner, which are merged at once.
+const DECODED_BATCH_BYTES: usize = 1 << 20;
+const DECODED_BATCH_COUNT: usize = 6;
 
 /// The most files that a driver keeps. Beyond it, it deletes the second oldest, since the oldest is the complete one.
 pub const MAX_FILE_COUNT: usize = 4;
@@ -100,7 +105,7 @@ pub(crate) enum Record {
     Page(Box<RowPage>),
     Shutdown(ShutdownRecord),
     /// The frame's next large transaction, which decoding attaches.
-    LargeTransaction(#[serde(skip)] Option<Box<(TransactionHeader, ChangeStream)>>),
+    LargeTransaction(#[serde(skip)] Option<Box<(TransactionHeader, Vec<u8>)>>),
 }
 
 impl Record {
@@ -132,7 +137,11 @@ impl Record {
                 let sealed = large_transactions.next().unwrap_or_default();
                 let mut validation = Validation::new(sealed.into(), PrefixValidation::default())?;
                 while transaction.is_none() {
-                    *transaction = validation.advance()?.map(|changes| Box::new((validation.header, changes)));
+                    *transaction = validation.advance()?.map(|stream| {
+                        let mut changes = Vec::with_capacity(stream.count_bytes());
+                        stream.visit_slices(|slice| changes.extend_from_slice(slice));
+                        Box::new((validation.header, changes))
+                    });
                 }
                 true
             }
@@ -250,17 +259,38 @@ fn read_payload(file: &mut impl Read) -> Option<Bytes> {
     Some(payload.into())
 }
 
+/// Yields the payloads of `files`, with `None` before those of each.
+fn read_payloads(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = Option<Bytes>> {
+    files.flat_map(|mut file| [None].into_iter().chain(std::iter::from_fn(move || read_payload(&mut file)).map(Some)))
+}
+
+fn decode_frame(payload: Option<Bytes>) -> Frame {
+    let Some(payload) = payload else { return Frame::MARKER };
+    contain_panic(|| Frame::decode(&payload)).unwrap_or_else(|error| {
+        tracing::warn!(error = error.detail, "ignoring a frame of the checkpoint");
+        Frame::MARKER
+    })
+}
+
 /// Decodes and validates `files`, oldest first, for [`crate::Node::start_checkpoint`]. It skips what is damaged.
 pub fn read_frames(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = Frame> {
-    let decode_frame = |payload| {
-        contain_panic(|| Frame::decode(&payload)).unwrap_or_else(|error| {
-            tracing::warn!(error = error.detail, "ignoring a frame of the checkpoint");
-            Frame::MARKER
-        })
-    };
-    files.flat_map(move |mut file| {
-        [Frame::MARKER].into_iter().chain(std::iter::from_fn(move || read_payload(&mut file)).map(decode_frame))
-    })
+    read_payloads(files).map(decode_frame)
+}
+
+/// Like [`read_frames`], on other threads, which work ahead of `replay`.
+pub fn read_frames_ahead(files: impl Iterator<Item = impl Read>, replay: impl FnOnce(&mut dyn Iterator<Item = Frame>)) {
+    let mut payloads = read_payloads(files);
+    let batches = std::iter::from_fn(|| {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < DECODED_BATCH_BYTES
+            && let Some(payload) = payloads.next()
+        {
+            byte_count += batch.push_mut(payload).as_ref().map_or(0, Bytes::len);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
+    });
+    let decode_batch = |batch: Vec<_>| Vec::from_iter(batch.into_iter().map(decode_frame));
+    std::thread::scope(|scope| replay(&mut map_ahead(scope, batches, DECODED_BATCH_COUNT, &decode_batch).flatten()));
 }
 
 #[cfg(test)]

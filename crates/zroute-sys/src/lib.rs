@@ -1,8 +1,9 @@
-//! Safe wrappers for the `unsafe` operations that zroute needs outside the route table.
+//! Safe wrappers for the `unsafe` operations that zroute needs outside the route table, and parallel maps.
 
 #![allow(unsafe_code)]
 
 mod scheduler;
+mod threads;
 mod vm_generation;
 
 use std::fs::OpenOptions;
@@ -18,6 +19,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
 
 pub use self::scheduler::prioritize_thread;
+pub use self::threads::{map_ahead, map_ranges};
 pub use self::vm_generation::VmGeneration;
 
 const WORD_BYTES: usize = size_of::<u64>();

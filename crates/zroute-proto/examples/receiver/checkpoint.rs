@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use zroute_proto::checkpoint::read_frames;
+use zroute_proto::checkpoint::read_frames_ahead;
 use zroute_proto::{Channel, Event, Node, Time};
 use zroute_table::Writer;
 
@@ -80,11 +80,7 @@ impl Receiver<'_> {
         let files = paths.iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
         let byte_count: u64 = paths.iter().flat_map(fs::metadata).map(|metadata| metadata.len()).sum();
         let (mut node, start) = (create_node(Writer::create_anonymous()?)?, Instant::now());
-        let (sender, receiver) = std::sync::mpsc::sync_channel(4);
-        std::thread::scope(|scope| {
-            scope.spawn(move || read_frames(files.into_iter()).try_for_each(|frame| sender.send(frame)));
-            node.start_checkpoint(receiver.into_iter(), true);
-        });
+        read_frames_ahead(files.into_iter(), |frames| node.start_checkpoint(frames, true));
         let (row_count, expected) = (node.table().get_total_row_count(), self.node.table().get_total_row_count());
         println!("restore {case}: {:.2?} for {row_count} of {expected} rows in {byte_count} bytes", start.elapsed());
         Ok(())

@@ -27,7 +27,7 @@ pub(crate) mod replica;
 pub(crate) mod rope;
 pub(crate) mod siblings;
 pub(crate) mod snapshot;
-mod standings;
+pub(crate) mod standings;
 pub(crate) mod store;
 pub(crate) mod stream;
 mod tagged_change;

@@ -4,6 +4,7 @@
 //! versions that the receiver lacks, or with a [`Snapshot`] once the rest fits. That snapshot lists every version that
 //! the sender holds, so together with the pages it is the sender's state at one instant.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,9 @@ impl Page {
         if skipped.is_superset(sent) {
             return None;
         }
+        if !skipped.intersects(&self.covered) && self.snapshot.entries.len() <= max_bytes {
+            return Some(self.clone());
+        }
         // Subtraction keeps a mismatch between the stored checksums and the entries.
         let (mut entries, mut checksum, mut end) = (Vec::new(), self.snapshot.checksum, Dot::MAX);
         for (dot, change) in self.snapshot.iter_entries() {
@@ -129,17 +133,29 @@ impl<'a> From<Entry<'a>> for EntryKey<'a> {
 impl Replica {
     /// Builds the reply for a peer that has the dots `seen`. The entries of `skipped`, which includes those, are left out.
     pub(crate) fn build_page(&self, store: &Store, seen: &DotSet, skipped: &DotSet, max_bytes: usize) -> PageReply {
-        let mut keys = Vec::from_iter(self.iter_entries(store, |dot| !skipped.contains(dot)).map(EntryKey::from));
-        let Some(end) = truncate_to_page(&mut keys, max_bytes.min(MAX_PAGE_BYTES)) else {
-            let (held, history) = (self.list_held_dots(store), self.history.copy_unseen(seen));
-            return PageReply::Last(Box::new(Snapshot {
-                held,
-                history,
-                ..self.copy_page(store, &keys, &HashMap::default())
-            }));
-        };
-        let page = self.convert_to_page(store, self.copy_page(store, &keys, &HashMap::default()), skipped);
-        PageReply::Page(Box::new(Page { covered: page.covered.select_below(end), ..page }))
+        let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
+        let is_selected = |writer_id, version| !skipped.contains(WriterId(writer_id).get_dot(version));
+        let start = self.get_seen().difference(skipped).iter().next().unwrap_or(Dot::MAX);
+        let (table, page_row_count) = (store.get_table(self.index), max_bytes / ENTRY_OVERHEAD_BYTES);
+        let rows = table.iter_ordered_rows(self.index, (start.writer.0, start.version), is_selected, page_row_count);
+        let mut rows = rows.filter(|row| !self.siblings.contains(row.id)).map(Entry::from).peekable();
+        let mut siblings = Vec::from_iter(self.siblings.iter_entries().filter(|entry| !skipped.contains(entry.dot)));
+        siblings.sort_unstable_by_key(|entry| Reverse(entry.dot));
+        let mut take_entry =
+            || siblings.pop_if(|sibling| rows.peek().is_none_or(|row| sibling.dot < row.dot)).or_else(|| rows.next());
+
+        let (mut builder, mut byte_count) = (PageBuilder::default(), 0);
+        while let Some(entry) = take_entry() {
+            byte_count += EntryKey::from(entry).byte_count;
+            if byte_count > max_bytes && !builder.dots.is_empty() {
+                let page = self.convert_to_page(store, builder.finish(self), skipped);
+                return PageReply::Page(Box::new(Page { covered: page.covered.select_below(entry.dot), ..page }));
+            }
+            builder.push_entry(&entry);
+        }
+        let last = builder.finish(self);
+        let held = if skipped.is_empty() { last.sent.clone() } else { self.list_held_dots(store) };
+        PageReply::Last(Box::new(Snapshot { held, history: self.history.copy_unseen(seen), ..last }))
     }
 
     /// Returns the dots of all entries, without decoding any row unless there are siblings.
@@ -177,7 +193,7 @@ impl Replica {
         keys: &[EntryKey<'_>],
         replaced_rows: &HashMap<Dot, Vec<u8>>,
     ) -> Snapshot {
-        let (mut entries, mut checksum) = (Vec::new(), 0u32);
+        let mut builder = PageBuilder::default();
         for batch in keys.chunks(PREFETCH_BATCH_ENTRIES) {
             store.get_table(self.index).prefetch_rows(batch.iter().map(|key| (self.index, key.id)));
             for &EntryKey { dot, id, .. } in batch {
@@ -188,32 +204,35 @@ impl Replica {
                 let held = self.list_key_entries(store, id).into_iter().find(|entry| entry.dot == dot);
                 let entry =
                     held.or_else(find_replaced_entry).expect("each key is held, or was preserved when it was replaced");
-                entry.change.encode(&mut entries);
-                checksum = checksum.wrapping_add(entry.checksum);
+                builder.push_entry(&entry);
             }
         }
-        let sent: DotSet = keys.iter().map(|key| key.dot).collect();
-        let (owner, seen, held) = (self.owner, self.get_seen().clone(), sent.clone());
-        Snapshot { owner, seen, held, sent, entries: entries.into(), checksum, history: Default::default() }
+        builder.finish(self)
     }
 }
 
-/// Sorts `keys`, and keeps those that fit in `max_bytes`. Returns the dot of the next one, or `None` if all fit.
-fn truncate_to_page(keys: &mut Vec<EntryKey<'_>>, max_bytes: usize) -> Option<Dot> {
-    let max_count = max_bytes / ENTRY_OVERHEAD_BYTES + 2;
-    if keys.len() > max_count {
-        keys.select_nth_unstable_by_key(max_count, |key| key.dot);
-        keys.truncate(max_count);
+/// Encodes entries that ascend by dot.
+#[derive(Default)]
+struct PageBuilder {
+    dots: Vec<Dot>,
+    entries: Vec<u8>,
+    checksum: u32,
+}
+
+impl PageBuilder {
+    #[inline]
+    fn push_entry(&mut self, entry: &Entry<'_>) {
+        self.dots.push(entry.dot);
+        entry.change.encode(&mut self.entries);
+        self.checksum = self.checksum.wrapping_add(entry.checksum);
     }
-    keys.sort_unstable_by_key(|key| key.dot);
-    let mut byte_count = keys.first()?.byte_count;
-    let count = 1 + keys[1..].iter().position(|key| {
-        byte_count += key.byte_count;
-        byte_count > max_bytes
-    })?;
-    let end = keys[count].dot;
-    keys.truncate(count);
-    Some(end)
+
+    /// Returns a snapshot without a history that holds and sends the entries.
+    fn finish(self, replica: &Replica) -> Snapshot {
+        let (sent, entries, checksum) = (DotSet::from_iter(self.dots), self.entries.into(), self.checksum);
+        let (owner, seen, held) = (replica.owner, replica.get_seen().clone(), sent.clone());
+        Snapshot { owner, seen, held, sent, entries, checksum, history: Default::default() }
+    }
 }
 
 /// The pages that a receiver has of one snapshot.

@@ -169,9 +169,13 @@ impl Replica {
     }
 
     /// Computes the digest and the byte count from the entries. Returns whether all of those are intact.
-    pub(crate) fn recount_entries(&mut self, store: &Store) -> bool {
+    ///
+    /// `visit_row` gets each row without siblings, which saves the caller another pass.
+    pub(crate) fn recount_entries(&mut self, store: &Store, mut visit_row: impl FnMut(&History, &Row<'_>)) -> bool {
         let (mut digest, mut row_bytes, mut is_intact) = (0u64, 0, true);
-        for entry in self.iter_entries(store, |_| true) {
+        let rows = store.iter_rows(self.index, |_| true).filter(|row| !self.siblings.contains(row.id));
+        let rows = rows.inspect(|row| visit_row(&self.history, row));
+        for entry in rows.map(Entry::from).chain(self.siblings.iter_entries()) {
             digest = digest.wrapping_add(hash_entry(entry.summarize()));
             row_bytes += entry.change.count_bytes();
             is_intact &= entry.is_intact(self.owner);

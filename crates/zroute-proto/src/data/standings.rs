@@ -7,6 +7,14 @@ use super::replica::{Entry, Replica};
 use super::siblings::choose_shown_entry;
 use super::store::Store;
 use crate::identity::dots::Dot;
+use crate::identity::history::History;
+
+/// Returns the standing that a row without siblings must have.
+#[inline]
+pub(crate) fn compute_standing(history: &History, row: &Row<'_>) -> Standing {
+    let Entry { dot, change, .. } = (*row).into();
+    change.get_standing(history.get_standing(row.id, dot, change.get_write_dot(dot)))
+}
 
 impl Replica {
     /// Gives every row its standing, without a commit. Rows that would be routed again stay as they are if the table
@@ -14,8 +22,7 @@ impl Replica {
     pub(crate) fn update_standings(&mut self, store: &mut Store) {
         let (mut changes, mut route_count) = (Vec::new(), 0);
         for row in store.iter_rows(self.index, |_| true).filter(|row| !self.siblings.contains(row.id)) {
-            let Entry { dot, change, .. } = row.into();
-            let standing = change.get_standing(self.history.get_standing(row.id, dot, change.get_write_dot(dot)));
+            let standing = compute_standing(&self.history, &row);
             if standing != row.standing {
                 let is_route = Row { standing, ..row }.is_indexed();
                 route_count += usize::from(is_route);

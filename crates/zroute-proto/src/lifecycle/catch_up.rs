@@ -70,6 +70,15 @@ fn can_progress(cx: &Context<'_>, member: &OwnerState) -> bool {
     member.is_established && !member.is_deferred() && cx.topology.get_graph().has_working_path(member.index)
 }
 
+/// Returns whether the table can be published. Otherwise the next step follows at once.
+fn finish_first_load(cx: &mut Context<'_>) -> bool {
+    let is_finished = cx.replicas.finish_first_load(cx.env);
+    if !is_finished {
+        cx.env.timers.schedule(Timer::Startup, cx.env.now);
+    }
+    is_finished
+}
+
 fn require_confirmations(cx: &mut Context<'_>) {
     for index in cx.replicas.list_indexes() {
         if index != cx.env.own_index && cx.replicas[index].is_alive() {
@@ -200,7 +209,11 @@ impl Lifecycle {
         if own_rows.is_awaited || (!is_complete && should_wait) {
             self.catch_up = Some(catch_up);
             let is_overdue = run_time >= self.joined_at + FLEET_TIMEOUT && (!own_rows.is_awaited || self.is_reboot(cx));
-            return self.publish_stale_table(publication.filter(|_| is_overdue));
+            return self.publish_stale_table(publication.filter(|_| is_overdue && finish_first_load(cx)));
+        }
+        if !finish_first_load(cx) {
+            self.catch_up = Some(catch_up);
+            return Vec::new();
         }
         self.state = LifecycleState::Fresh;
         self.unknown_neighbors.clear();

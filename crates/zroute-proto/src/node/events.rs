@@ -100,7 +100,10 @@ impl Node {
                 self.env.timers.schedule(Timer::Owner, self.env.now);
             }
             LifecycleEvent::Fenced(address) => self.handle_fence(address),
-            LifecycleEvent::Published => self.env.events.push_back(Event::Published),
+            LifecycleEvent::Published => {
+                while !self.replicas.finish_first_load(&mut self.env) {}
+                self.env.events.push_back(Event::Published);
+            }
             LifecycleEvent::Ready => self.env.events.push_back(Event::Ready),
         }
         self.dispatch_events();

@@ -116,7 +116,7 @@ impl Node {
         self.dispatch_events();
         self.save_state();
         self.advance_checkpoint();
-        let has_maintenance = self.replicas.run_maintenance();
+        let has_maintenance = self.replicas.run_maintenance(&mut self.env);
         let deadline = self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER });
         self.links.set_wake_time(deadline.max(self.env.now));
         deadline

@@ -48,6 +48,7 @@ impl Node {
         let logged_dots = replay.get_snapshot().map(|snapshot| snapshot.seen.clone()).unwrap_or_default();
         let directory_start = replay.get_directory_start();
         let restored_members = replicas.restore_state(&mut env, replay)?;
+        replicas.begin_first_load(own_index);
         if replicas.get_table_writers().table_id == 0 {
             replicas.get_table_writers_mut().table_id = env.rng.random_range(1..=u64::MAX);
         }

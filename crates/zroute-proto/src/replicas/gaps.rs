@@ -81,7 +81,7 @@ mod tests {
 
     /// Returns the answer for the app `web`, and checks that an unchanged app has a fresh one.
     fn look_up_answer(fixture: &mut Fixture) -> Answer {
-        fixture.replicas.run_maintenance();
+        fixture.replicas.run_maintenance(&mut fixture.env);
         fixture.replicas.lend_table().renew_freshness();
         let reader = fixture.replicas.get_table().create_reader().unwrap();
         assert_eq!(reader.pick("absent", 0), Ok(None));

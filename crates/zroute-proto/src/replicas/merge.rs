@@ -71,6 +71,7 @@ impl ReplicaStore {
             .or_else(|| self.find_tombstone_excess(index, snapshot))
             .or_else(|| self.find_row_excess(env, index, snapshot, transfer));
         if excess.is_none() && self.reserve_for_pages(index, snapshot, transfer).is_ok() {
+            self.store.table.reserve_owner_rows(index, snapshot.sent.count_dots() as usize);
             return Some(MergeMode::Atomic);
         }
         let deletes = self.list_implied_deletes(index, snapshot, transfer);
@@ -298,7 +299,7 @@ impl ReplicaStore {
 
     /// Checks an owner's entries against their checksums, and forgets all of them if any is damaged.
     pub(crate) fn verify_entries(&mut self, env: &mut Environment, index: OwnerIndex) {
-        if !self.members[index].replica.recount_entries(&self.store) && index != env.own_index {
+        if !self.members[index].replica.recount_entries(&self.store, |_, _| {}) && index != env.own_index {
             self.discard_replica(env, index);
         }
     }

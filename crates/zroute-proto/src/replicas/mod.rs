@@ -6,6 +6,7 @@ mod admission;
 mod apply;
 mod checkpoint;
 mod deferral;
+mod first_load;
 mod gaps;
 mod live;
 mod live_boot;
@@ -91,6 +92,8 @@ pub(crate) struct ReplicaStore {
     muted: HashSet<NodeId>,
     /// After a restart or a long pause, routability stays as it was, so that lookups keep the last routes.
     is_frozen: bool,
+    /// [`Self::finish_first_load`] has been called.
+    is_first_load_ending: bool,
     /// The members whose [`Visibility::may_lack_rows`](visibility::Visibility) is set.
     incomplete_owner_count: usize,
     /// The members whose rows are routed as last known.
@@ -153,6 +156,7 @@ impl ReplicaStore {
             member_count: 0,
             muted: HashSet::default(),
             is_frozen: false,
+            is_first_load_ending: false,
             incomplete_owner_count: 0,
             last_known_owner_count: 0,
             member_revision: 0,
@@ -251,9 +255,9 @@ impl ReplicaStore {
     }
 
     /// Does one step of the table's deferred work. Returns whether more remains.
-    pub(crate) fn run_maintenance(&mut self) -> bool {
+    pub(crate) fn run_maintenance(&mut self, env: &mut Environment) -> bool {
         self.publish_closed_gaps();
-        self.store.table.run_maintenance()
+        self.maintain_first_load(env) | self.store.table.run_maintenance()
     }
 
     /// Saves an owner's replica, and shows the changes of its rows to lookups and watchers.

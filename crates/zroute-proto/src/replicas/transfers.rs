@@ -23,6 +23,8 @@ use crate::timers::Time;
 
 /// Transfers other than the leading one share one part in this many of [`crate::PageLimits::max_staged_bytes`].
 const SHARED_STAGING_DIVISOR: usize = 3;
+/// An owner's index is sized for the rows that a page announces, up to this many times those that have arrived.
+const MAX_INDEX_FACTOR: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Transfers {
@@ -135,6 +137,8 @@ impl ReplicaStore {
             self.restart_load(env, index);
             return PageAction::Refuse;
         }
+        let known_count = self.store.table.get_row_count(index) + snapshot.sent.count_dots() as usize;
+        self.store.table.reserve_owner_rows(index, page.owner_usage.row_count.min(MAX_INDEX_FACTOR * known_count));
         PageAction::Load
     }
 

@@ -60,14 +60,18 @@ impl Writer {
     /// other changes.
     pub fn commit(&mut self) {
         self.record_removals_in_gaps();
+        self.rows.version_orders.add_records(&self.heap, &self.rows.added_records);
         self.persist_changes();
         let mut toggles = std::mem::take(&mut self.rows.toggles);
         self.rows.pending_insertion_count = 0;
         self.rows.app_runs.finish_commit();
-        normalize_toggles(&mut toggles);
         toggles
             .iter()
             .for_each(|toggle| self.rows.count_route(toggle.entry.get_owner(), toggle.kind, toggle.is_removal));
+        if let Some(deferred) = &mut self.deferred_tries {
+            toggles.retain(|toggle| !deferred.defer_toggle(toggle));
+        }
+        normalize_toggles(&mut toggles);
         if !toggles.is_empty() || !self.rows.host_changes.is_empty() {
             let removal_count = toggles.iter().filter(|toggle| toggle.is_removal).count();
             let mut separate_removals = Vec::new();
@@ -125,7 +129,7 @@ impl Writer {
         self.directory.make_room(&mut self.heap, app_count);
     }
 
-    fn apply_toggles(&mut self, mut toggles: &mut [Toggle]) {
+    pub(super) fn apply_toggles(&mut self, mut toggles: &mut [Toggle]) {
         while !toggles.is_empty() {
             let last_hash = toggles[toggles.len().min(PREFETCH_BATCH_TOGGLES) - 1].app_hash | 1;
             let (batch, rest) = toggles.split_at_mut(toggles.partition_point(|toggle| toggle.app_hash <= last_hash));

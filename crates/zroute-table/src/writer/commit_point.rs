@@ -27,10 +27,14 @@ pub(super) fn is_record_committed(heap: &Heap, offset: usize) -> ReadResult<bool
 }
 
 #[inline]
+pub(super) fn has_commit_flags(heap: &Heap, offset: usize) -> bool {
+    heap.memory.load(offset + PORT_WORD) & (ADDED_FLAG | REPLACED_FLAG) != 0
+}
+
+#[inline]
 fn clear_commit_flags(heap: &mut Heap, offset: usize) {
-    let word = heap.memory.load(offset + PORT_WORD);
-    if word & (ADDED_FLAG | REPLACED_FLAG) != 0 {
-        heap.memory.publish(offset + PORT_WORD, word & !(ADDED_FLAG | REPLACED_FLAG));
+    if has_commit_flags(heap, offset) {
+        heap.memory.publish(offset + PORT_WORD, heap.memory.load(offset + PORT_WORD) & !(ADDED_FLAG | REPLACED_FLAG));
     }
 }
 
@@ -68,7 +72,7 @@ impl Writer {
     }
 
     /// Completes or rolls back the changes of the previous writer, whose records [`is_record_committed`] has divided
-    /// into `current_offsets` and `obsolete_offsets`.
+    /// into `current_offsets`, which may omit those without a flag, and `obsolete_offsets`.
     pub(super) fn resolve_interrupted_changes(&mut self, current_offsets: &[u32], obsolete_offsets: &[u32]) {
         obsolete_offsets.iter().for_each(|&offset| self.heap.mark_record(offset as usize, false));
         current_offsets.iter().for_each(|&offset| clear_commit_flags(&mut self.heap, offset as usize));

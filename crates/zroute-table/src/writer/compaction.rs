@@ -45,9 +45,12 @@ enum Block {
 type OtherBlocks = BTreeMap<usize, (Block, usize)>;
 
 impl Writer {
-    /// Returns whether no change awaits a commit.
+    /// Returns whether no change awaits a commit or a trie.
     pub(super) fn can_move_blocks(&self) -> bool {
-        self.rows.toggles.is_empty() && self.rows.host_changes.is_empty() && !self.has_uncommitted_changes()
+        self.rows.toggles.is_empty()
+            && self.rows.host_changes.is_empty()
+            && !self.has_uncommitted_changes()
+            && !self.has_deferred_tries()
     }
 
     /// Runs one step of a sweep, if one is due. Returns whether more remain.

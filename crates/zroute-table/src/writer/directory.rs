@@ -67,7 +67,7 @@ impl Directory {
     }
 
     /// Claims the buckets of a previous writer, and checks that every slot can be found. It stores nothing.
-    pub(super) fn load(kind: DirectoryKind, heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
+    pub(super) fn load(kind: DirectoryKind, heap: &Heap, blocks: &Blocks) -> Validation<Self> {
         let buckets = kind.load_buckets(heap);
         let block = Span { count: buckets.count * BUCKET_WORDS, ..buckets };
         require(buckets.offset.is_multiple_of(BUCKET_WORDS), "the directory is not aligned")?;

@@ -165,7 +165,7 @@ impl Writer {
     }
 
     /// Takes over the gap list of the previous writer, and claims its block. It stores nothing.
-    pub(super) fn load_gaps(&self, blocks: &mut Blocks) -> Validation<Gaps> {
+    pub(super) fn load_gaps(&self, blocks: &Blocks) -> Validation<Gaps> {
         let list = self.topology.gap_list;
         blocks.claim(list.entries.offset, list.entries.count)?;
         let entries = BTreeSet::from_iter(list.load_entries(self.heap.memory.get_words())?.iter());

@@ -143,7 +143,7 @@ impl Hosts {
     }
 
     /// Checks and claims the index of a previous writer. It stores nothing.
-    pub(super) fn load(heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
+    pub(super) fn load(heap: &Heap, blocks: &Blocks) -> Validation<Self> {
         let directory = Directory::load(DirectoryKind::Hosts, heap, blocks)?;
         for (hash, link) in directory.iter_used_slots(heap).map(|(_, slot)| decode_slot(slot)) {
             let header = HostHeader::decode(heap.memory.get_words().load(link.get_offset())?);

@@ -7,6 +7,7 @@ mod commit;
 mod commit_point;
 mod compaction;
 mod creation;
+mod deferred_tries;
 mod directory;
 mod evacuation;
 mod file;
@@ -33,6 +34,7 @@ mod templates;
 pub(crate) mod tests;
 mod topology;
 mod trie;
+mod trie_validation;
 mod validation;
 
 use std::{fmt, io, path::PathBuf, time::Duration};
@@ -45,6 +47,7 @@ pub use self::{
 };
 use self::{
     block_cache::PrefetchCounts,
+    deferred_tries::DeferredTries,
     directory::Directory,
     gaps::Gaps,
     heap::Heap,
@@ -79,6 +82,7 @@ pub struct Writer {
     heap: Heap,
     rows: RowStore,
     tries: Tries,
+    deferred_tries: Option<DeferredTries>,
     directory: Directory,
     hosts: Hosts,
     /// Leaves the last reservation intact, since that may be for several commits.
@@ -104,6 +108,7 @@ impl Writer {
             heap,
             rows,
             tries,
+            deferred_tries: None,
             directory,
             hosts: Hosts::default(),
             host_allowance: Allowance::UNRESERVED,
@@ -332,6 +337,19 @@ impl Writer {
         is_selected: impl FnMut(u64, u64) -> bool,
     ) -> impl Iterator<Item = Row<'_>> {
         self.rows.iter_rows(&self.heap, owner, is_selected)
+    }
+
+    /// Like [`Self::iter_selected_rows`], in ascending order of writer id and version, from the pair `start` on.
+    ///
+    /// It scans the owner. If over `page_row_count` rows are selected, later calls for the rest need no scan.
+    pub fn iter_ordered_rows(
+        &self,
+        owner: OwnerIndex,
+        start: (u64, u64),
+        is_selected: impl Fn(u64, u64) -> bool,
+        page_row_count: usize,
+    ) -> impl Iterator<Item = Row<'_>> {
+        self.rows.iter_ordered_rows(&self.heap, owner, start, is_selected, page_row_count)
     }
 
     /// Returns the number of the owner's rows in any state.

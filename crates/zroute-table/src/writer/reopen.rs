@@ -3,12 +3,14 @@
 //! The record map says which rows exist, and the tries say what readers see. They differ by the changes that the
 //! previous writer had committed but not published, so those are published here. Every word that neither reaches is free.
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
+
+use zroute_sys::map_ranges;
 
 use super::{
     Writer,
     bit_set::{BitSet, iter_set_bits},
-    commit_point::is_record_committed,
+    commit_point::{has_commit_flags, is_record_committed},
     directory::{Directory, DirectoryKind},
     file,
     heap::{Heap, MAX_COUNTER},
@@ -18,25 +20,37 @@ use super::{
     templates::Templates,
     topology::Topology,
     trie::{MAX_PATH_WORDS, normalize_toggles},
-    validation::{Blocks, TrieValidator, Validation, require},
+    trie_validation::{TrieInventory, check_tries},
+    validation::{Blocks, Validation, require},
 };
 use crate::{
-    CapacityError, MAX_OWNERS, MAX_ROWS,
-    layout::{Span, directory::decode_slot, header, record::prefetch_batched_record, topology::OwnerField},
+    CapacityError, MAX_ROWS,
+    layout::{Span, header, topology::OwnerField},
     shared_memory::MemoryWriter,
 };
 
-/// The roots that are requested from memory ahead of the one being checked.
-const PREFETCH_DISTANCE: usize = 8;
+/// The words that are requested from memory ahead of the record being checked.
+const PREFETCH_WORDS: usize = 128;
+
+/// The records of the record map, or of a part of it.
+#[derive(Default)]
+struct MappedRecords {
+    current_offsets: Vec<u32>,
+    /// The owner of each of those.
+    owners: Vec<u16>,
+    /// Those of them that have a flag of the interrupted commit.
+    flagged_offsets: Vec<u32>,
+    /// The records that are not current.
+    obsolete_offsets: Vec<u32>,
+}
 
 /// What the validation of a table found.
 struct Inventory {
     blocks: Blocks,
-    current_offsets: Vec<u32>,
-    /// The other records in the record map.
-    obsolete_offsets: Vec<u32>,
-    indexed_records: BitSet,
-    replaced_records: Vec<usize>,
+    records: MappedRecords,
+    /// The current records that are in no trie.
+    unlisted_records: BitSet,
+    tries: TrieInventory,
 }
 
 /// Returns the record map.
@@ -105,10 +119,10 @@ impl Writer {
         writer.heap.record_map = record_map;
         if !writer.topology.has_format_2_owners {
             writer.resolve_min_routable_versions();
-            writer.resolve_interrupted_changes(&inventory.current_offsets, &inventory.obsolete_offsets);
+            writer.resolve_interrupted_changes(&inventory.records.flagged_offsets, &inventory.records.obsolete_offsets);
         }
         writer.heap.adopt(&inventory.blocks.used);
-        writer.migrate_header(&inventory.current_offsets)?;
+        writer.migrate_header(&inventory.records.current_offsets)?;
         writer.migrate_owner_table()?;
         for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
             // No record is adopted yet, so the host index does not change.
@@ -121,10 +135,9 @@ impl Writer {
         tries.commit_sequence = heap.memory.load(header::COMMIT_SEQUENCE) + 1;
         heap.memory.publish(header::COMMIT_SEQUENCE, tries.commit_sequence);
         heap.memory.publish(header::IS_CHANGING_ROUTES, 0);
-        for offset in inventory.current_offsets.into_iter().map(|offset| offset as usize) {
-            rows.adopt_record(heap, offset, inventory.indexed_records.contains(offset));
-        }
-        inventory.replaced_records.into_iter().for_each(|offset| rows.adopt_replaced_record(heap, offset));
+        let MappedRecords { current_offsets, owners, .. } = inventory.records;
+        rows.adopt_records(heap, &current_offsets, &owners, &inventory.unlisted_records);
+        inventory.tries.replaced_records.into_iter().for_each(|offset| rows.adopt_replaced_record(heap, offset));
         let mut host_records = std::mem::take(&mut rows.host_changes);
         merge_changes(&mut host_records, |offset| offset);
         writer.commit_interrupted_changes()?;
@@ -144,61 +157,53 @@ impl Writer {
         blocks.claim_bytes(heap.memory.load(header::TABLE_STATE))?;
         blocks.claim_bytes(heap.memory.load(header::PENDING_WRITES))?;
         blocks.claim_template_table(heap.memory.load(header::TEMPLATES))?;
-        self.topology = Topology::load(heap, &mut blocks)?;
-        self.directory = Directory::load(DirectoryKind::Apps, heap, &mut blocks)?;
-        self.hosts = Hosts::load(heap, &mut blocks)?;
+        self.topology = Topology::load(heap, &blocks)?;
+        self.directory = Directory::load(DirectoryKind::Apps, heap, &blocks)?;
+        self.hosts = Hosts::load(heap, &blocks)?;
         self.topology.iter_owners(heap).for_each(|owner| self.rows.add_owner(owner.index, owner.region));
-        self.gaps = self.load_gaps(&mut blocks)?;
+        self.gaps = self.load_gaps(&blocks)?;
 
-        let (mut current_offsets, mut current_records) = (Vec::new(), BitSet::new(end));
-        let (mut row_counts, mut obsolete_offsets) = (vec![0; MAX_OWNERS], Vec::new());
-        for offset in iter_set_bits(words.slice(record_map.offset, record_map.count)?.iter()) {
+        let map_words = words.slice(record_map.offset, record_map.count)?;
+        let record_count = map_words.iter().map(|word| word.count_ones() as usize).sum();
+        let mut records = MappedRecords::default();
+        for part in map_ranges(record_map.count, record_count, |range| self.claim_records(&blocks, record_map, range)) {
+            let MappedRecords { current_offsets, owners, flagged_offsets, obsolete_offsets } = part?;
+            records.current_offsets.extend(current_offsets);
+            records.owners.extend(owners);
+            records.flagged_offsets.extend(flagged_offsets);
+            records.obsolete_offsets.extend(obsolete_offsets);
+        }
+        let row_count = records.current_offsets.len();
+        require(row_count == record_count || !self.topology.has_format_2_owners, "a record has an unknown flag")?;
+        require(row_count <= MAX_ROWS, "there are too many rows")?;
+        blocks.check_templates(heap)?;
+
+        let unlisted_records = BitSet::from_words(map_words.iter());
+        records.obsolete_offsets.iter().for_each(|&offset| _ = unlisted_records.remove(offset as usize));
+        let slots = self.directory.iter_used_slots(heap).map(|(_, slot)| slot).collect();
+        let tries = check_tries(heap, &self.rows, &blocks, slots, (&unlisted_records, row_count))?;
+        self.tries.word_count = tries.node_word_count;
+        self.rows.templates = Templates::adopt(heap, &blocks.claim_templates(heap)?, row_count);
+        self.heap.record_app_size(tries.largest_trie.1, tries.largest_trie.0);
+        Ok(Inventory { blocks, records, unlisted_records, tries })
+    }
+
+    /// Checks and claims the current records in the words `range` of `record_map`.
+    fn claim_records(&self, blocks: &Blocks, record_map: Span, range: Range<usize>) -> Validation<MappedRecords> {
+        let (heap, words, mut records) = (&self.heap, self.heap.memory.get_words(), MappedRecords::default());
+        let bits = iter_set_bits(words.slice(record_map.offset + range.start, range.len())?.iter());
+        for offset in bits.map(|bit| 64 * range.start + bit) {
+            words.prefetch_range(offset + PREFETCH_WORDS, 9);
             if !is_record_committed(heap, offset)? {
-                obsolete_offsets.push(offset as u32);
+                records.obsolete_offsets.push(offset as u32);
                 continue;
             }
             blocks.claim_record(heap, &self.rows, offset)?;
-            row_counts[usize::from(get_record_owner(heap, offset))] += 1;
-            current_records.insert_range(offset, 1);
-            current_offsets.push(offset as u32);
+            records.current_offsets.push(offset as u32);
+            records.owners.push(get_record_owner(heap, offset));
+            records.flagged_offsets.extend(has_commit_flags(heap, offset).then_some(offset as u32));
         }
-        require(obsolete_offsets.is_empty() || !self.topology.has_format_2_owners, "a record has an unknown flag")?;
-        require(current_offsets.len() <= MAX_ROWS, "there are too many rows")?;
-        for owner in self.topology.iter_owners(heap) {
-            self.rows.reserve_rows(&self.heap, owner.index, row_counts[usize::from(owner.index.0)]);
-        }
-
-        let mut validator = TrieValidator {
-            heap,
-            rows: &self.rows,
-            blocks: &mut blocks,
-            current_records: &current_records,
-            indexed_records: BitSet::new(end),
-            replaced_records: Vec::new(),
-            node_word_count: 0,
-            app: None,
-            app_hash: 0,
-        };
-        let mut slots = Vec::from_iter(self.directory.iter_used_slots(heap).map(|(_, slot)| slot));
-        slots.sort_unstable();
-        let (mut largest_app, mut previous_hash, mut apps_with_hash) = ((0, 0), 0, Vec::new());
-        for (index, (app_hash, root)) in slots.iter().copied().map(decode_slot).enumerate() {
-            slots
-                .get(index + PREFETCH_DISTANCE)
-                .inspect(|&&slot| prefetch_batched_record(words, decode_slot(slot).1.get_offset()));
-            let (app, row_count) = validator.check_app(app_hash, root)?;
-            if std::mem::replace(&mut previous_hash, app_hash) != app_hash {
-                apps_with_hash.clear();
-            }
-            require(!apps_with_hash.contains(&app), "an app has two tries")?;
-            apps_with_hash.push(app);
-            largest_app = largest_app.max((row_count, app_hash));
-        }
-        let TrieValidator { indexed_records, replaced_records, node_word_count, .. } = validator;
-        self.tries.word_count = node_word_count;
-        self.rows.templates = Templates::adopt(heap, &blocks.template_record_counts, current_offsets.len());
-        self.heap.record_app_size(largest_app.1, largest_app.0);
-        Ok(Inventory { blocks, current_offsets, obsolete_offsets, indexed_records, replaced_records })
+        Ok(records)
     }
 
     /// The interrupted commit may have used so much of its reservation that the rest cannot be reserved again as a

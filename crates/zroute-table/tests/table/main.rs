@@ -2,6 +2,7 @@
 
 mod app_rows;
 mod capacity;
+mod deferred_tries;
 mod files;
 mod fixture;
 mod full;
@@ -19,4 +20,5 @@ mod routing;
 mod selection;
 mod stress;
 mod templates;
+mod version_order;
 mod waiting;

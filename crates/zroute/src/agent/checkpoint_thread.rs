@@ -2,31 +2,22 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::PathBuf;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use zroute_proto::Node;
-use zroute_proto::checkpoint::{CheckpointWrite, read_frames};
+use zroute_proto::checkpoint::{CheckpointWrite, read_frames_ahead};
 
 use super::Agent;
 use super::checkpoint_files::CheckpointFiles;
 use super::log_thread::wait_during_stall;
 
-/// Frames that are decoded and wait for their replay.
-const MAX_QUEUED_FRAMES: usize = 4;
-
-/// Passes the checkpoint to `node`, if that needs it. A second thread decodes it meanwhile.
+/// Passes the checkpoint to `node`, if that needs it. Other threads decode it meanwhile.
 pub(super) fn start_checkpoint(node: &mut Node, files: &CheckpointFiles, is_original_disk: bool) {
     let result = if node.needs_checkpoint() { files.open_files() } else { Ok(Vec::new()) };
     let opened = result.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).unwrap_or_default();
     let (start_time, file_count) = (Instant::now(), opened.len());
-    let (sender, receiver) = sync_channel(MAX_QUEUED_FRAMES);
-    let replay = || {
-        std::thread::scope(|scope| {
-            scope.spawn(move || read_frames(opened.into_iter()).try_for_each(|frame| sender.send(frame)));
-            node.start_checkpoint(receiver.into_iter(), is_original_disk);
-        })
-    };
+    let replay = || read_frames_ahead(opened.into_iter(), |frames| node.start_checkpoint(frames, is_original_disk));
     catch_unwind(AssertUnwindSafe(replay)).unwrap_or_else(|panic| {
         // The files' content would end every later start too.
         let _ = files.delete_files(0);

@@ -30,7 +30,7 @@ const WRITE_RATE: Rate = Rate { per_second: 1, burst: 32 };
 const FRAME_BYTES: usize = 256 << 10;
 /// The buffer's size from which transactions only queue their owners, as while the disk stalls.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
-/// Each page costs a scan of its owner, and blocks the protocol for its copy.
+/// Each page blocks the protocol for its copy.
 const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The work after which a slice ends, in copied rows.
 const SLICE_ROWS: usize = 1000;
@@ -437,7 +437,8 @@ impl ReplicaStore {
             CopyCause::Change => recorder.file.changed_bytes += byte_count,
             CopyCause::Rewrite => recorder.file.rewritten_bytes += byte_count,
         }
-        PAGE_BASE_ROWS + row_count + table.get_row_count(replica.index) / SCANNED_ROWS_PER_COPY
+        let scanned_count = if is_first || recorder.copy.is_none() { table.get_row_count(replica.index) } else { 0 };
+        PAGE_BASE_ROWS + row_count + scanned_count / SCANNED_ROWS_PER_COPY
     }
 
     /// Handles the end of a write. After a failure the file may be torn, so a later one repeats all owners.

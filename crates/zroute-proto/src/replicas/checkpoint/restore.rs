@@ -11,7 +11,6 @@ use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
-use crate::data::stream::ChangeStream;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::identity::dots::{DotRange, DotSet};
@@ -38,7 +37,6 @@ impl ReplicaStore {
             for record in records {
                 match record {
                     Record::Transaction { origin: Origin { owner, dots }, changes } => {
-                        let changes = ChangeStream::Decompressed(changes);
                         self.restore_transaction(env, owner, dots, &changes);
                     }
                     Record::LargeTransaction(transaction) => {
@@ -53,7 +51,11 @@ impl ReplicaStore {
                 }
             }
             self.store.table.commit();
-            while self.store.table.run_maintenance() {}
+            while self.run_maintenance(env) {}
+        }
+        // Little remains to be fetched, so the tries are built while the node waits for its peers.
+        if self.count_detached_rows() > 0 {
+            self.finish_first_load(env);
         }
         env.counters.restored_replicas += self.detached.by_owner.len() as u64;
         shutdown
@@ -76,29 +78,25 @@ impl ReplicaStore {
         self.store.table.reserve(added.row_count, added.byte_count).ok()
     }
 
-    fn restore_transaction(
-        &mut self,
-        env: &Environment,
-        owner: NodeId,
-        dots: DotRange,
-        changes: &ChangeStream,
-    ) -> Option<()> {
+    fn restore_transaction(&mut self, env: &Environment, owner: NodeId, dots: DotRange, changes: &[u8]) -> Option<()> {
         let replica = &self.detached.by_owner.get(&owner)?.replica;
         let is_admitted = replica.history.knows_writer(dots)
             && !replica.get_seen().contains_range(dots)
             && replica.get_seen().count_ranges() < MAX_VERSION_RANGES - 1
             && replica.count_extra_entries() < MAX_REPLICA_TOMBSTONES;
         is_admitted.then_some(())?;
-        let byte_count = changes.count_bytes() + replica.siblings.count_bytes();
+        let byte_count = changes.len() + replica.siblings.count_bytes();
         self.reserve_restored_rows(env, Usage { row_count: (dots.end - dots.start) as usize, byte_count })?;
         let (replica, dot_set) = (&mut self.detached.by_owner.get_mut(&owner)?.replica, DotSet::from(dots));
         replica.history.expect_dots(&dot_set);
-        let mut remaining_dots = dots.iter();
-        changes.visit_slices(|slice| {
-            for (change, dot) in ChangeIter(slice).zip(&mut remaining_dots) {
-                replica.apply_change(&mut self.store, dot, change);
-            }
-        });
+        let entries = dots.iter().zip(ChangeIter(changes));
+        if dots.end - dots.start == 1 {
+            // `prefetch_transactions` has covered it.
+            entries.for_each(|(dot, change)| replica.apply_change(&mut self.store, dot, change));
+        } else {
+            self.store.table.reserve_owner_rows(replica.index, (dots.end - dots.start) as usize);
+            replica.apply_entries(&mut self.store, entries);
+        }
         replica.history.record_dots(&dot_set);
         Some(())
     }

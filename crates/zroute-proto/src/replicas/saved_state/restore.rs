@@ -2,7 +2,8 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Writer};
+use zroute_sys::map_ranges;
+use zroute_table::{OwnerIndex, OwnerInfo, OwnerVisibility, RegionIndex, Row, Writer};
 
 use super::journal::{SavedBase, SavedReplica};
 use super::own_transactions::complete_own_transactions;
@@ -10,10 +11,13 @@ use super::{FORMAT_VERSION, NodeState, SavedOwner, decode_state, encode_padded_s
 use crate::config::{Config, StartError};
 use crate::data::label::{NodeId, is_label};
 use crate::data::replica::Replica;
+use crate::data::standings::compute_standing;
 use crate::data::store::Store;
+use crate::data::withdrawals::DeferredChange;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
 use crate::identity::dots::DotSet;
+use crate::identity::history::History;
 use crate::identity::removal::Removal;
 use crate::limits::VERSION_LIMIT;
 use crate::log::Replay;
@@ -66,36 +70,46 @@ fn hide_all_owners(table: &mut Writer) {
     }
 }
 
+/// A replica whose rows have been read, and not yet changed.
+struct InspectedReplica {
+    replica: Replica,
+    deferred_changes: Vec<DeferredChange>,
+    has_outdated_standings: bool,
+}
+
 /// Returns the replica that the journal and the owner's rows describe, or `None` if they are invalid or contradict each
 /// other.
-///
-/// It may change rows, so the caller saves the replica and commits.
-fn restore_replica(
-    store: &mut Store,
-    owner: NodeId,
-    index: OwnerIndex,
+fn inspect_replica(
+    store: &Store,
+    mut replica: Replica,
     saved: SavedReplica,
     base: &SavedBase,
     is_dead: bool,
-) -> Option<Replica> {
-    let mut replica = Replica::new(owner, index);
+) -> Option<InspectedReplica> {
     replica.history.set_live_boot_id(base.live_boot_id);
     base.removal.iter().for_each(|removal| replica.history.join_removal(removal));
     replica.history.set_unlisted(is_dead && base.removal.as_ref().is_some_and(Removal::is_active));
     if base.is_loading {
-        base.state_before_load.as_ref().is_none_or(|backup| backup.is_intact(&store.table, index)).then_some(())?;
-        replica.clear(store);
-        store.table.commit();
-        base.state_before_load.iter().try_for_each(|backup| backup.restore(&mut replica, store)).ok()?;
-        return Some(replica);
+        base.state_before_load
+            .as_ref()
+            .is_none_or(|backup| backup.is_intact(&store.table, replica.index))
+            .then_some(())?;
+        return Some(InspectedReplica { replica, deferred_changes: Vec::new(), has_outdated_standings: false });
     }
     let SavedReplica { history, siblings, deferred_changes, .. } = saved;
     siblings.into_iter().for_each(|(id, entries)| replica.siblings.set_entries(&id, entries));
     replica.siblings.take_changes();
-    (replica.history.join(&history.described, &history) && replica.recount_entries(store)).then_some(())?;
+    replica.history.join(&history.described, &history).then_some(())?;
     // The replay of the log and the end of an overflow commit this node's rows in slices, and their dots last.
-    let mut unrecorded =
-        Vec::from_iter(replica.iter_entries(store, |dot| !history.described.contains(dot)).map(|entry| entry.dot));
+    let sibling_dots = replica.siblings.iter_entries().map(|entry| entry.dot);
+    let mut unrecorded = Vec::from_iter(sibling_dots.filter(|dot| !history.described.contains(*dot)));
+    // A kill does not roll back a standing.
+    let mut has_outdated_standings = replica.siblings.count_entries() > 0;
+    let inspect_row = |current: &History, row: &Row<'_>| match history.described.contains(row.into()) {
+        true => has_outdated_standings |= compute_standing(current, row) != row.standing,
+        false => unrecorded.push(row.into()),
+    };
+    replica.recount_entries(store, inspect_row).then_some(())?;
     unrecorded.sort_unstable();
     unrecorded.iter().all(|dot| dot.version < VERSION_LIMIT - 1).then_some(())?;
     let unrecorded = DotSet::from_iter(unrecorded);
@@ -105,11 +119,37 @@ fn restore_replica(
         replica.history.record_dots(&unrecorded);
     }
     replica.adopt_withdrawals(&store.table);
+    has_outdated_standings |= !unrecorded.is_empty();
+    Some(InspectedReplica { replica, deferred_changes, has_outdated_standings })
+}
+
+/// Completes the replica, or returns `None` if a backup does not fit. It may change rows, so the caller saves it and commits.
+fn restore_replica(store: &mut Store, inspected: InspectedReplica, base: &SavedBase) -> Option<Replica> {
+    let InspectedReplica { mut replica, deferred_changes, has_outdated_standings } = inspected;
+    if base.is_loading {
+        replica.clear(store);
+        store.table.commit();
+        base.state_before_load.iter().try_for_each(|backup| backup.restore(&mut replica, store)).ok()?;
+        return Some(replica);
+    }
     deferred_changes.into_iter().for_each(|change| replica.withdraw_row(store, change));
-    // A kill does not roll back a standing.
-    replica.update_standings(store);
+    replica.history.changes.has_new_standings = false;
+    if has_outdated_standings {
+        replica.update_standings(store);
+    }
     replica.history.changes.has_new_settings = false;
     Some(replica)
+}
+
+type InspectedMember = (InspectedReplica, SavedOwner, SavedBase);
+
+fn inspect_member(store: &Store, index: OwnerIndex) -> Option<InspectedMember> {
+    let (table, id) = (&store.table, NodeId::from_name(store.table.get_owner_name(index)));
+    let (mut state, saved) = (load_owner(table, index)?, SavedReplica::load(table, index));
+    // A member without a dot may have no journal.
+    state.is_monotonic &= saved.as_ref().is_some_and(|(_, base)| base.has_shown_rows());
+    let (saved, base) = saved.or_else(|| (table.get_row_count(index) == 0).then(Default::default))?;
+    Some((inspect_replica(store, Replica::new(id, index), saved, &base, state.death.is_some())?, state, base))
 }
 
 /// Returns whether the log shows that a later process has run with another table than that of `state`.
@@ -177,18 +217,25 @@ impl ReplicaStore {
         self.is_frozen = true;
         let copy_owner =
             |owner: OwnerInfo<'_>| (owner.index, owner.node.into(), owner.region, owner.region_name.into());
-        let owners: Vec<_> = self.store.table.iter_owners().skip(1).map(copy_owner).collect();
+        let owners: Vec<(OwnerIndex, String, _, String)> =
+            self.store.table.iter_owners().skip(1).map(copy_owner).collect();
         self.restore_own_rows(env, replay)?;
         let mut ids = HashSet::from_iter([env.id]);
-        Ok(owners.into_iter().filter_map(|owner| self.restore_member(env, owner, &state, &mut ids)).collect())
+        let inspected = map_ranges(owners.len(), self.store.table.get_total_row_count(), |range| {
+            Vec::from_iter(owners[range].iter().map(|owner| inspect_member(&self.store, owner.0)))
+        });
+        let members = owners.into_iter().zip(inspected.into_iter().flatten());
+        Ok(members.filter_map(|(owner, member)| self.restore_member(env, owner, member, &state, &mut ids)).collect())
     }
 
     /// Merges the log with the rows that the previous process has shown, which are ahead of an old disk.
     fn restore_own_rows(&mut self, env: &mut Environment, replay: Replay) -> Result<(), StartError> {
         let index = env.own_index;
         let (state, saved) = (load_owner(&self.store.table, index), SavedReplica::load(&self.store.table, index));
-        let mut shown =
-            saved.and_then(|(saved, base)| restore_replica(&mut self.store, env.id, index, saved, &base, false));
+        let mut shown = saved.and_then(|(saved, base)| {
+            let inspected = inspect_replica(&self.store, Replica::new(env.id, index), saved, &base, false)?;
+            restore_replica(&mut self.store, inspected, &base)
+        });
         shown.iter_mut().for_each(|replica| complete_own_transactions(replica, &mut self.store));
         let state = state.filter(|_| shown.is_some());
         if state.is_none() {
@@ -220,18 +267,14 @@ impl ReplicaStore {
         &mut self,
         env: &mut Environment,
         owner: (OwnerIndex, String, RegionIndex, String),
+        inspected: Option<InspectedMember>,
         node_state: &NodeState,
         ids: &mut HashSet<NodeId>,
     ) -> Option<RestoredMember> {
         let (table, (index, node, region, region_name)) = (&self.store.table, owner);
         let (id, routes) = (NodeId::from_name(&node), table.get_owner_visibility(index));
-        let restored = load_owner(table, index).filter(|_| !ids.contains(&id)).and_then(|mut state| {
-            let saved = SavedReplica::load(&self.store.table, index);
-            // A member without a dot may have no journal.
-            state.is_monotonic &= saved.as_ref().is_some_and(|(_, base)| base.has_shown_rows());
-            let (saved, base) =
-                saved.or_else(|| (self.store.table.get_row_count(index) == 0).then(Default::default))?;
-            Some((restore_replica(&mut self.store, id, index, saved, &base, state.death.is_some())?, state, base))
+        let restored = inspected.filter(|_| !ids.contains(&id)).and_then(|(inspected, state, base)| {
+            Some((restore_replica(&mut self.store, inspected, &base)?, state, base))
         });
         let table = &mut self.store.table;
         let Some((replica, state, base)) = restored else {

@@ -144,6 +144,13 @@ impl Heap {
         iter_set_bits(words).map(move |index| start + index)
     }
 
+    /// Returns whether the record map has a record at `offset`, which may be beyond a table that has shrunk.
+    #[inline]
+    pub(super) fn is_record(&self, offset: usize) -> bool {
+        offset < self.record_map.offset
+            && self.memory.load(self.record_map.offset + offset / 64) >> (offset % 64) & 1 != 0
+    }
+
     /// Returns the offset of the last current record that starts at or before `offset`.
     pub(super) fn find_previous_record(&self, offset: usize) -> Option<usize> {
         (0..=offset / 64).rev().find_map(|index| {

@@ -5,15 +5,21 @@ mod app_runs;
 mod host_claims;
 mod prefetch;
 mod records;
+mod scans;
 mod unrouted;
+mod version_order;
 
 pub(super) use self::app_runs::AppRun;
 use self::app_runs::AppRuns;
 pub use self::prefetch::UpcomingChange;
 pub(super) use self::prefetch::visit_batches;
-use self::records::{WITHDRAWN_FLAG, get_id, get_withdrawal, has_id, has_text, is_indexed, summarize_row};
-pub(super) use self::records::{decode_row, get_app, get_record, get_record_owner, get_trie_kind, have_same_app};
+use self::records::{WITHDRAWN_FLAG, get_withdrawal, has_id, has_text, is_indexed, summarize_row};
+pub(super) use self::records::{
+    decode_row, get_app, get_id, get_record, get_record_owner, get_trie_kind, have_same_app,
+};
+pub(super) use self::scans::prefetch_rows_at;
 use self::unrouted::UnroutedRows;
+use self::version_order::VersionOrders;
 use super::{
     heap::Heap,
     hosts::RecordChange,
@@ -27,8 +33,8 @@ use crate::{
         directory::TrieKind,
         hash_id, hash_label,
         record::{
-            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, decode_origin, encode_record,
-            prefetch_batched_record, replace_standing,
+            ADDED_FLAG, PORT_WORD, REPLACED_FLAG, RecordHeader, STOP_FLAG, encode_record, prefetch_batched_record,
+            replace_standing,
         },
         trie::{Entry, Key},
     },
@@ -80,6 +86,7 @@ pub(super) struct RowStore {
     pub(super) app_runs: AppRuns,
     pub(super) templates: Templates,
     pub(super) unrouted_rows: UnroutedRows,
+    pub(super) version_orders: VersionOrders,
     owners: Vec<Option<Owner>>,
     /// It changes with every change of an owner's `records`.
     revision: u32,
@@ -241,21 +248,6 @@ impl RowStore {
         }
     }
 
-    pub(super) fn iter_rows<'a>(
-        &'a self,
-        heap: &'a Heap,
-        owner: OwnerIndex,
-        mut is_selected: impl FnMut(u64, u64) -> bool,
-    ) -> impl Iterator<Item = Row<'a>> {
-        let offsets = prefetch_ahead(heap, &self.get_owner(owner).records).map(|offset| offset as usize);
-        offsets
-            .filter(move |&offset| {
-                let (writer_id, version) = decode_origin(get_record(heap, offset).1);
-                is_selected(writer_id, version)
-            })
-            .map(|offset| decode_row(heap, offset))
-    }
-
     /// `slot` is that of the ID of `row`.
     pub(super) fn upsert_row(&mut self, heap: &mut Heap, slot: RowSlot, row: &Row<'_>) {
         let RowSlot { owner, id_hash, .. } = slot;
@@ -342,6 +334,7 @@ impl RowStore {
         let toggle = self.create_toggle(heap, offset);
         self.redirect_id(OwnerIndex(toggle.entry.get_owner()), toggle.key.0 as u32, offset, copy);
         self.unrouted_rows.move_row(toggle.into(), copy as u32);
+        self.version_orders.add_records(heap, &[copy as u32]);
         is_indexed(heap, offset)
     }
 
@@ -377,6 +370,7 @@ impl RowStore {
     /// Forgets an owner whose rows are deleted and committed.
     pub(super) fn remove_owner(&mut self, owner: OwnerIndex) {
         self.owners[usize::from(owner.0)] = None;
+        self.version_orders.remove_owner(owner);
     }
 
     /// Takes all routed rows of `owner` out of their tries, or puts them back. No other change may come in between.

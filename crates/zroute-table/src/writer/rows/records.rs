@@ -64,7 +64,7 @@ pub(super) fn summarize_row(heap: &Heap, offset: usize) -> RowSummary {
 }
 
 #[inline(always)]
-pub(super) fn get_id(heap: &Heap, offset: u32) -> &[u8] {
+pub(in crate::writer) fn get_id(heap: &Heap, offset: u32) -> &[u8] {
     let (header, bytes) = get_record(heap, offset as usize);
     let [_, id, metadata, _] = header.get_text_offsets();
     &bytes[id..metadata]

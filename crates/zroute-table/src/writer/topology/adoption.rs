@@ -29,7 +29,7 @@ fn load_name(heap: &Heap, name: Span) -> Validation<&str> {
 
 impl Topology {
     /// Reads both tables and claims their blocks. It stores nothing.
-    pub(in crate::writer) fn load(heap: &Heap, blocks: &mut Blocks) -> Validation<Self> {
+    pub(in crate::writer) fn load(heap: &Heap, blocks: &Blocks) -> Validation<Self> {
         let gap_list = GapList::load(heap.memory.get_words())?;
         let sequence = gap_list.load_topology_sequence(heap.memory.get_words())?;
         let mut topology = Self { sequence, gap_list, ..Self::default() };
@@ -45,7 +45,7 @@ impl Topology {
         (0..self.regions.len()).for_each(|region| self.publish_region_flags(heap, region));
     }
 
-    fn load_regions(&mut self, heap: &Heap, blocks: &mut Blocks) -> Validation<()> {
+    fn load_regions(&mut self, heap: &Heap, blocks: &Blocks) -> Validation<()> {
         let table = Span::decode(heap.memory.load(header::REGIONS));
         require(table.count <= MAX_REGIONS, "there are too many regions")?;
         blocks.claim(table.offset, table.count)?;
@@ -67,7 +67,7 @@ impl Topology {
         Ok(())
     }
 
-    fn load_owners(&mut self, heap: &Heap, blocks: &mut Blocks) -> Validation<()> {
+    fn load_owners(&mut self, heap: &Heap, blocks: &Blocks) -> Validation<()> {
         let table = decode_owner_table(heap.memory.load(header::OWNERS));
         require(
             table.count <= MAX_OWNERS.next_multiple_of(NAME_SLOT_WORDS) && table.count.is_multiple_of(NAME_SLOT_WORDS),

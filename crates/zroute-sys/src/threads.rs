@@ -1,0 +1,57 @@
+//! Work of a start on short-lived threads. A pool would stay in every agent, and in every proxy that links the table.
+
+use std::collections::VecDeque;
+use std::panic::resume_unwind;
+use std::thread::{self, Scope};
+
+/// More threads gain little, since the work waits for memory.
+const MAX_THREAD_COUNT: usize = 8;
+/// A thread's start takes as long as the work for about 200 rows.
+const MIN_THREAD_ROWS: usize = 20_000;
+/// Smaller parts even out the threads' times.
+const PARTS_PER_THREAD: usize = 4;
+
+/// Maps `items` in order, each on a thread of its own, with up to `thread_count` running ahead of the consumer.
+pub fn map_ahead<'scope, T: Send + 'scope, R: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    items: impl Iterator<Item = T>,
+    thread_count: usize,
+    map_item: &'scope (impl Fn(T) -> R + Sync),
+) -> impl Iterator<Item = R> {
+    let (mut items, mut threads) = (items.fuse(), VecDeque::new());
+    std::iter::from_fn(move || {
+        let started = items.by_ref().take(thread_count - threads.len());
+        threads.extend(started.map(|item| scope.spawn(move || map_item(item))));
+        threads.pop_front().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
+}
+
+/// Maps consecutive parts of `0..length`, which stand for `row_count` rows in all, in parallel if that is worth it.
+pub fn map_ranges<R: Send>(
+    length: usize,
+    row_count: usize,
+    map_range: impl Fn(std::ops::Range<usize>) -> R + Sync,
+) -> Vec<R> {
+    let thread_count = match (row_count / MIN_THREAD_ROWS).min(MAX_THREAD_COUNT) {
+        ..2 => 1,
+        count => thread::available_parallelism().map_or(1, |core_count| count.min(core_count.get())),
+    };
+    if thread_count == 1 {
+        return vec![map_range(0..length)];
+    }
+    let step = length.div_ceil(PARTS_PER_THREAD * thread_count).max(1);
+    let ranges = (0..length).step_by(step).map(|start| start..length.min(start + step));
+    thread::scope(|scope| map_ahead(scope, ranges, thread_count, &map_range).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_cover_each_index_once_and_in_order() {
+        for (length, row_count) in [(0, 1 << 20), (5, 0), (5, 1 << 20), (1001, 1 << 20)] {
+            assert_eq!(map_ranges(length, row_count, Vec::from_iter).concat(), Vec::from_iter(0..length));
+        }
+    }
+}
