@@ -262,6 +262,25 @@ fn measure_metadata(encoded: &[u8]) -> Option<usize> {
 /// Iterates over encoded changes that [`validate_changes`] has accepted.
 pub(crate) struct ChangeIter<'a>(pub &'a [u8]);
 
+impl<'a> ChangeIter<'a> {
+    /// Decodes and validates the next change, which has `index`.
+    #[inline(always)]
+    pub(crate) fn take_valid_change(&mut self, index: usize) -> Result<Change<'a>, InvalidChange> {
+        let change = self.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
+        change.validate(index).map(|()| change)
+    }
+
+    /// Fails if any byte follows the last of `change_count` changes.
+    pub(crate) fn check_end(&self, change_count: usize) -> Result<(), InvalidChange> {
+        match self.0.len() {
+            0 => Ok(()),
+            length => {
+                Err(InvalidChange::new(change_count, "encoding", format!("{length} bytes"), "expected no more data"))
+            }
+        }
+    }
+}
+
 impl<'a> Iterator for ChangeIter<'a> {
     type Item = Change<'a>;
 
@@ -276,7 +295,7 @@ impl<'a> Iterator for ChangeIter<'a> {
 
 /// Checks that an encoding is exactly `change_count` valid changes with distinct ids.
 ///
-/// This is the only validation of rows: owners, receivers, sync and log replay all use it. It depends on no setting.
+/// Owners, receivers and log replay use it, and sync its check of each change. It depends on no setting.
 #[derive(Debug)]
 pub(crate) struct ChangeValidator {
     change_count: usize,
@@ -290,11 +309,6 @@ impl ChangeValidator {
     pub(crate) fn new(change_count: usize, encoded_length: usize) -> Self {
         let ids = (change_count > 1).then(|| IdSet::with_capacity(change_count.min(encoded_length / MIN_CHANGE_BYTES)));
         Self { change_count, next_index: 0, ids }
-    }
-
-    /// Returns a validator for the entries of a snapshot, of which concurrent ones have the same id.
-    pub(crate) fn with_repeated_ids(change_count: usize) -> Self {
-        Self { change_count, next_index: 0, ids: None }
     }
 
     pub(crate) fn get_next_index(&self) -> usize {
@@ -333,9 +347,7 @@ impl ChangeValidator {
 
     #[inline(always)]
     fn validate_change(&mut self, changes: &mut ChangeIter<'_>, batch: &mut IdBatch) -> Result<(), InvalidChange> {
-        let index = self.next_index;
-        let change = changes.next().ok_or_else(|| InvalidChange::new(index, "encoding", "", "does not decode"))?;
-        change.validate(index)?;
+        let change = changes.take_valid_change(self.next_index)?;
         if let Some(ids) = &mut self.ids {
             ids.stage_id(change.id, batch);
         }
@@ -345,11 +357,7 @@ impl ChangeValidator {
 
     /// Fails if all changes have been checked and `rest`, which follows them, is not empty.
     pub(crate) fn check_end(&self, rest: &[u8]) -> Result<(), InvalidChange> {
-        if self.is_complete() && !rest.is_empty() {
-            let value = format!("{} bytes", rest.len());
-            return Err(InvalidChange::new(self.change_count, "encoding", value, "expected no more data"));
-        }
-        Ok(())
+        if self.is_complete() { ChangeIter(rest).check_end(self.change_count) } else { Ok(()) }
     }
 }
 

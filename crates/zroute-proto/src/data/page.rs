@@ -14,7 +14,7 @@ use super::replica::{Entry, PREFETCH_BATCH_ENTRIES, Replica};
 use super::snapshot::Snapshot;
 use super::store::Store;
 use crate::encoding::HashMap;
-use crate::identity::dots::{Dot, DotSet, WriterId, deserialize_seen_dots};
+use crate::identity::dots::{Dot, DotRange, DotSet, WriterId, deserialize_seen_dots};
 use crate::limits::{MAX_PAGE_BYTES, MAX_VERSION_RANGES};
 use crate::rejection::{InputError, RejectionReason};
 use crate::storage::Usage;
@@ -147,7 +147,7 @@ impl Replica {
         let (mut builder, mut byte_count) = (PageBuilder::default(), 0);
         while let Some(entry) = take_entry() {
             byte_count += EntryKey::from(entry).byte_count;
-            if byte_count > max_bytes && !builder.dots.is_empty() {
+            if byte_count > max_bytes && !builder.entries.is_empty() {
                 let page = self.convert_to_page(store, builder.finish(self), skipped);
                 return PageReply::Page(Box::new(Page { covered: page.covered.select_below(entry.dot), ..page }));
             }
@@ -214,7 +214,9 @@ impl Replica {
 /// Encodes entries that ascend by dot.
 #[derive(Default)]
 struct PageBuilder {
-    dots: Vec<Dot>,
+    dots: DotSet,
+    /// The last consecutive dots, which are not yet in `dots`.
+    run: DotRange,
     entries: Vec<u8>,
     checksum: u32,
 }
@@ -222,14 +224,19 @@ struct PageBuilder {
 impl PageBuilder {
     #[inline]
     fn push_entry(&mut self, entry: &Entry<'_>) {
-        self.dots.push(entry.dot);
+        if self.run.writer.get_dot(self.run.end) == entry.dot {
+            self.run.end += 1;
+        } else {
+            self.dots.insert(std::mem::replace(&mut self.run, entry.dot.into()));
+        }
         entry.change.encode(&mut self.entries);
         self.checksum = self.checksum.wrapping_add(entry.checksum);
     }
 
     /// Returns a snapshot without a history that holds and sends the entries.
-    fn finish(self, replica: &Replica) -> Snapshot {
-        let (sent, entries, checksum) = (DotSet::from_iter(self.dots), self.entries.into(), self.checksum);
+    fn finish(mut self, replica: &Replica) -> Snapshot {
+        self.dots.insert(self.run);
+        let (sent, entries, checksum) = (self.dots, self.entries.into(), self.checksum);
         let (owner, seen, held) = (replica.owner, replica.get_seen().clone(), sent.clone());
         Snapshot { owner, seen, held, sent, entries, checksum, history: Default::default() }
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::change::{Change, ChangeIter, ChangeValidator};
+use super::change::{Change, ChangeIter};
 use super::label::NodeId;
 use crate::identity::dots::{Dot, DotSet};
 use crate::identity::history::HistoryDelta;
@@ -84,8 +84,7 @@ impl EntryCursor {
 /// [`Snapshot::validate`] in slices. Every call must pass the same snapshot.
 #[derive(Debug)]
 pub(crate) struct SnapshotValidator {
-    changes: ChangeValidator,
-    validated_length: usize,
+    validated_count: usize,
     cursor: EntryCursor,
     checksum: u32,
 }
@@ -102,23 +101,25 @@ impl SnapshotValidator {
         if !seen.is_superset(held) || !held.is_superset(sent) || !history.is_valid(seen) {
             return Err(RejectionReason::Malformed.with_detail("a snapshot's version sets contradict each other"));
         }
-        let changes = ChangeValidator::with_repeated_ids(sent.count_dots() as usize);
-        Ok(Self { changes, validated_length: 0, cursor: EntryCursor::default(), checksum: 0 })
+        Ok(Self { validated_count: 0, cursor: EntryCursor::default(), checksum: 0 })
     }
 
     /// Checks the next `max_count` entries, and the checksum after the last. Returns whether all have been checked.
     pub(crate) fn validate_slice(&mut self, snapshot: &Snapshot, max_count: usize) -> Result<bool, InputError> {
         contain_panic(|| {
-            let mut rest = &snapshot.entries[self.validated_length..];
-            self.changes.validate_next(&mut rest, max_count, 0)?;
-            self.changes.check_end(rest)?;
-            self.validated_length = snapshot.entries.len() - rest.len();
-            let is_complete = self.changes.is_complete();
-            for (dot, change) in self.cursor.take_entries(snapshot, max_count).0 {
+            let mut changes = ChangeIter(&snapshot.entries[self.cursor.offset..]);
+            for dot in snapshot.sent.iter_from(self.cursor.next_dot).take(max_count) {
+                let change = changes.take_valid_change(self.validated_count)?;
                 if change.content.is_none() {
                     return Err(RejectionReason::Malformed.with_detail("a snapshot has a delete among its rows"));
                 }
                 self.checksum = self.checksum.wrapping_add(change.compute_checksum(snapshot.owner, dot));
+                (self.validated_count, self.cursor.next_dot) = (self.validated_count + 1, dot.get_next());
+            }
+            self.cursor.offset = snapshot.entries.len() - changes.0.len();
+            let is_complete = self.validated_count as u64 == snapshot.sent.count_dots();
+            if is_complete {
+                changes.check_end(self.validated_count)?;
             }
             if is_complete && self.checksum != snapshot.checksum {
                 return Err(RejectionReason::BadChecksum.with_detail("a snapshot's rows do not match their checksums"));

@@ -53,3 +53,34 @@ impl ReplicaStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zroute_table::Standing;
+
+    use crate::NodeId;
+    use crate::data::change::Change;
+    use crate::fixture::{Fixture, WRITER, create_changes};
+
+    #[test]
+    fn rows_whose_tries_no_longer_fit_are_dropped() {
+        for (capacity_limit, expected_count) in [(None, 30_000), (Some(0), 0)] {
+            let mut fixture = Fixture::new();
+            let (index, upsert) = (fixture.add_peer(), create_changes("a"));
+            let Fixture { env, replicas, .. } = &mut fixture;
+            replicas.begin_first_load(env.own_index);
+            for version in 0..30_000 {
+                let id = version.to_string();
+                let change = Change::new(&id, upsert.iter().next().unwrap().content);
+                let row = change.to_row(NodeId(1), WRITER.get_dot(version), Standing::Current).unwrap();
+                replicas.store.table.upsert_row(index, &row);
+            }
+            replicas.store.table.commit();
+            assert!(!replicas.maintain_first_load(env) && replicas.store.table.has_deferred_tries());
+            replicas.store.table.set_capacity_limit(capacity_limit);
+            while !replicas.finish_first_load(env) {}
+            let table = &replicas.store.table;
+            assert_eq!([table.iter_app_rows("web", None).count(), table.get_row_count(index)], [expected_count; 2]);
+        }
+    }
+}

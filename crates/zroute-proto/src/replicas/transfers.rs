@@ -194,8 +194,10 @@ impl ReplicaStore {
     /// Returns the budget that loading `page` exceeds.
     fn find_page_excess(&self, env: &Environment, index: OwnerIndex, page: &Snapshot) -> Option<&'static str> {
         let changes = || page.iter_entries().map(|(_, change)| change);
-        let added = Usage::sum_upserts(changes());
         self.find_tombstone_excess(index, page).or_else(|| {
+            let upper_bound = Usage { row_count: page.sent.count_dots() as usize, byte_count: page.entries.len() };
+            self.find_storage_excess(env, index, upper_bound)?;
+            let added = Usage::sum_upserts(changes());
             self.find_storage_excess(env, index, added)?;
             let replaced = changes().filter_map(|change| self.store.table.get_row(index, change.id));
             self.find_storage_excess(env, index, added.saturating_sub(Usage::sum_upserts(replaced.map(Into::into))))

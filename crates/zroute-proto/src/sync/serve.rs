@@ -12,7 +12,7 @@ use crate::data::label::NodeId;
 use crate::data::page::{Page, PageReply, PageRequest};
 use crate::data::snapshot::Snapshot;
 use crate::identity::dots::DotSet;
-use crate::link::Direction;
+use crate::link::{Direction, Link};
 use crate::network::{Channel, ConnectionId, Network};
 use crate::replicas::OwnerState;
 use crate::timers::{Timer, millis};
@@ -20,6 +20,8 @@ use crate::wire::{FetchReply, FetchRequest, Message, Payload};
 
 /// Work for one message, in bytes of entries. It bounds the time that either end spends on it.
 const MESSAGE_WORK_BYTES: usize = 96 << 10;
+/// A round trip in a region costs little, and the copies of a page of this size stay in the cache and need no new memory.
+const MAX_REGION_PAGE_BYTES: usize = 192 << 10;
 /// Work that a row counts as when it is only scanned, and that any reply counts as.
 const SCANNED_ROW_BYTES: usize = 8;
 const REPLY_BYTES: usize = 32;
@@ -171,7 +173,9 @@ impl Synchronizer {
             })
         } else {
             find_cached_page().unwrap_or_else(|| {
-                match self.build_and_cache_page(cx, member, seen, &skipped, max_bytes) {
+                let is_near = cx.links.get(connection).is_some_and(Link::is_in_region);
+                let built_bytes = if is_near { MAX_REGION_PAGE_BYTES } else { usize::MAX };
+                match self.build_and_cache_page(cx, member, seen, &skipped, [max_bytes, built_bytes]) {
                     Some(PageReply::Page(page)) => FetchReply::Page(page),
                     Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
                     None => FetchReply::Unavailable,
@@ -180,16 +184,16 @@ impl Synchronizer {
         }
     }
 
-    /// Builds a page of the largest size, and returns its first `max_bytes`.
+    /// Builds a page of up to `built_bytes`, and returns its first `max_bytes`.
     fn build_and_cache_page(
         &mut self,
         cx: &Context<'_>,
         member: &OwnerState,
         seen: &DotSet,
         skipped: &DotSet,
-        max_bytes: usize,
+        [max_bytes, built_bytes]: [usize; 2],
     ) -> Option<PageReply> {
-        let max_page_bytes = cx.env.config.page_limits.max_page_bytes;
+        let max_page_bytes = cx.env.config.page_limits.max_page_bytes.min(built_bytes);
         let (page, is_final) = match member.replica.build_page(cx.replicas.get_store(), seen, skipped, max_page_bytes) {
             PageReply::Last(last) if last.entries.len() <= max_bytes => return Some(PageReply::Last(last)),
             PageReply::Last(last) => (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true),
@@ -235,7 +239,7 @@ impl Synchronizer {
                 let is_current = |page: &Snapshot| page.seen == *member.replica.get_seen();
                 let cached = self.page_cache.find_page(member.index, is_current, &skipped, max_bytes);
                 (cached.map(|page| PageReply::Page(Box::new(page))))
-                    .or_else(|| self.build_and_cache_page(cx, member, &seen, &skipped, max_bytes))
+                    .or_else(|| self.build_and_cache_page(cx, member, &seen, &skipped, [max_bytes, usize::MAX]))
             }
             _ => None,
         };

@@ -100,3 +100,16 @@ fn tries_that_do_not_fit_are_built_once_rows_are_deleted() {
     assert!(list_answers(&writer, APP_COUNT).iter().all(|answers| answers.len() == 2));
     Writer::reopen_anonymous(writer).unwrap();
 }
+
+#[test]
+fn table_that_is_validated_on_several_threads_keeps_its_answers() {
+    const APP_COUNT: usize = 5000;
+    let (mut writer, _, owners) = create_anonymous_table(3, 2);
+    writer.defer_tries(owners[0]);
+    owners.iter().for_each(|&owner| write_rows(&mut writer, owner, 20_000, APP_COUNT));
+    writer.build_deferred_tries().unwrap();
+    (0..1000).for_each(|id| writer.delete_row(owners[0], &id.to_string()));
+    let writer = Writer::reopen_anonymous(writer).unwrap();
+    assert_eq!((writer.get_total_row_count(), writer.count_routable_rows()), (60_000, 60_000));
+    assert!(list_answers(&writer, APP_COUNT).iter().all(|answers| answers.len() == 2 * 12));
+}

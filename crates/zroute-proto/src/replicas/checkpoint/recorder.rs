@@ -365,6 +365,11 @@ impl ReplicaStore {
         recorder: &mut Recorder,
         get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
     ) {
+        // Copying a large table would delay the start that is loading it.
+        if self.store.table.has_deferred_tries() && self.store.table.get_total_row_count() > SLICE_ROWS {
+            recorder.next_slice_at = env.now + BLOCKED_RETRY_INTERVAL;
+            return;
+        }
         let (mut row_count, mut blocked_count) = (0, 0);
         while row_count < SLICE_ROWS
             && (recorder.copy.is_some() || blocked_count < recorder.count_queued_owners())
