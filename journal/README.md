@@ -40,6 +40,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [heal](design/heal.md) | Catch-up after a long partition |
 | [snapshot-streams](design/snapshot-streams.md) | Snapshots in pages, and fair shares of the table |
 | [batched-pulls](design/batched-pulls.md) | Fetches of many owners, large joins, and the limits of a fleet |
+| [large-tables](design/large-tables.md) | Restarts, reboots and joins with 5 million rows |
 | [restart-confirmation](design/restart-confirmation.md) | Confirming owners after a restart |
 | [answers](design/answers.md) | Answers from an incomplete table, and what a restart remembers |
 | [bad-updates](design/bad-updates.md) | Bounds on what a faulty peer can cost |
