@@ -8,7 +8,7 @@ use zroute_table::OwnerIndex;
 
 use super::adoption::add_adoption_prefix;
 use super::bulk_packs::PackCache;
-use super::offers::OFFER_DELAY;
+use super::offers::{OFFER_DELAY, PASS_INTERVAL};
 use super::path::{Path, Role};
 use super::{Context, Flooder};
 use crate::encoding::{HashMap, get_checksum};
@@ -125,6 +125,9 @@ impl Flooder {
             } else {
                 bulk_queue.offers.push(ItemId(get_checksum(item)));
                 is_offered = true;
+                if standby.contains(connection) {
+                    cx.env.timers.schedule_throttled(Timer::BulkOffers, PASS_INTERVAL);
+                }
             }
         }
         if is_queued {
@@ -134,10 +137,10 @@ impl Flooder {
         if is_offered {
             cx.env.timers.schedule(Timer::BulkOffers, cx.env.now + OFFER_DELAY);
         }
-        let is_outbound = path.is_outbound() && transaction_bytes == 0;
+        let is_outbound = path.is_outbound();
         if is_outbound {
             for connection in standby.iter_subscriptions() {
-                self.queue_adopted_transaction(cx.env, connection, &add_adoption_prefix(item));
+                self.queue_detoured_item(cx.env, connection, &add_adoption_prefix(item));
             }
         }
         // A subscription can begin after the item has passed.

@@ -179,9 +179,9 @@ impl Flooder {
         let window = if is_standby { window.max(REPLAY_WINDOW) } else { window };
         if is_standby {
             self.open_standby_queue(cx, connection);
-            for item in self.offers.list_outbound_items(cx.env.now.saturating_sub(window)) {
-                self.queue_adopted_transaction(cx.env, connection, &add_adoption_prefix(&item));
-            }
+        }
+        for item in self.offers.list_outbound_items(cx.env.now.saturating_sub(window)) {
+            self.queue_detoured_item(cx.env, connection, &if is_standby { add_adoption_prefix(&item) } else { item });
         }
         let outbound = self.recent.copy_items(cx.env.now.saturating_sub(window), true);
         let items = outbound.filter(|(item, _)| !is_standby || is_for_standby(item));

@@ -42,7 +42,7 @@ use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
 use crate::replicas::ReplicaStore;
 use crate::state::Class;
-use crate::timers::Time;
+use crate::timers::{Time, Timer};
 use crate::topology::Topology;
 use crate::wire::Notice;
 
@@ -101,9 +101,11 @@ impl Flooder {
                     self.open_standby_queue(cx, connection);
                     self.offer_retained_items(cx, connection);
                 }
+                cx.env.timers.schedule(Timer::BulkOffers, cx.env.now);
             }
             LinkEvent::SubscriptionSent { connection, replay_window } => {
-                self.replay_outbound_items(cx, connection, replay_window)
+                self.replay_outbound_items(cx, connection, replay_window);
+                cx.env.timers.schedule(Timer::BulkRequests, cx.env.now);
             }
             _ => {}
         }

@@ -2,6 +2,7 @@
 //!
 //! A bulk item is sent over one path, and its checksum over the links that could have carried it too. A node whose own
 //! path has been silent asks for the offered items, so a paused relay costs about half a second and a round trip.
+//! A node that has changed its supplier asks the new one at once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,7 +31,7 @@ const MAX_LOCAL_REQUESTS: usize = 32;
 /// After this time a requested item may be requested from another neighbor, also if the first is still responsive.
 const REQUEST_TIMEOUT: Duration = millis(1000);
 /// Least time between two passes over the offers.
-const PASS_INTERVAL: Duration = millis(10);
+pub(super) const PASS_INTERVAL: Duration = millis(10);
 /// An item is kept this long for requests. A receiver forgets an offer after the same time.
 const RETENTION_TIME: Duration = millis(2500);
 const MAX_RETAINED_BYTES: usize = MAX_OWNER_PENDING_BYTES;
@@ -45,7 +46,7 @@ const MAX_ENTRIES: usize = 2 * MAX_MESSAGE_OFFERS;
 struct RetainedItem {
     item: Bytes,
     origin: Option<OwnerIndex>,
-    /// It is a whole transaction on its way out of this region, which another region can adopt.
+    /// It is on its way out of this region, so a new supplier may lack it.
     is_outbound: bool,
 }
 
@@ -100,6 +101,14 @@ fn is_responsive(now: Time, links: &LinkSet, connection: ConnectionId) -> bool {
     }
 }
 
+/// Returns whether `connection` has replaced the path on which its offered items would have come.
+fn is_supplier(links: &LinkSet, connection: ConnectionId) -> bool {
+    match links.get(connection) {
+        Some(link) => link.is_bulk_parent,
+        None => links.get_standby().iter_subscriptions().any(|provider| provider == connection),
+    }
+}
+
 impl Offers {
     /// Keeps an item for requests, and returns when to call [`Self::remove_expired`].
     pub(super) fn retain_item(
@@ -117,7 +126,7 @@ impl Offers {
         self.remove_expired(now)
     }
 
-    /// Returns the outbound transactions that were forwarded at `start` or later.
+    /// Returns the outbound items that were forwarded at `start` or later.
     pub(super) fn list_outbound_items(&self, start: Time) -> Vec<Bytes> {
         let recent = self.expiries.iter().filter(|(expires_at, _)| *expires_at >= start + RETENTION_TIME);
         let items = recent.filter_map(|(_, checksum)| self.retained.get(checksum));
@@ -180,6 +189,9 @@ impl Flooder {
         let create_offer = |checksum| ReceivedOffer { received_at: cx.env.now, connection, neighbor, checksum };
         offers.received.extend(missing.take(capacity).map(create_offer));
         *entry_count += offers.received.len() - previous_length;
+        if is_supplier(cx.links, connection) {
+            return cx.env.timers.schedule_throttled(Timer::BulkRequests, PASS_INTERVAL);
+        }
         let stalled_since = find_parent_failure_time(cx.env.now, cx.links).unwrap_or(cx.env.now);
         cx.env.timers.schedule(Timer::BulkRequests, (stalled_since + STALL_TIMEOUT).max(cx.env.now + PASS_INTERVAL));
     }
@@ -202,7 +214,10 @@ impl Flooder {
             }
             let is_backup_uplink = has_parent
                 && link.is_some_and(|link| !link.is_bulk_parent && link.get_direction() == Some(Direction::Up));
-            let stalled_at = received_at.min(parent_failed_at).max(offers.progress_at) + STALL_TIMEOUT + rtt;
+            let stalled_at = match is_supplier(links, connection) {
+                true => received_at,
+                false => received_at.min(parent_failed_at).max(offers.progress_at) + STALL_TIMEOUT + rtt,
+            };
             deadline = deadline.min(stalled_at);
             let due_at =
                 if is_backup_uplink { stalled_at + (PARENT_STALL_TIMEOUT - STALL_TIMEOUT) } else { stalled_at };

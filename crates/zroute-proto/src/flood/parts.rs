@@ -183,6 +183,7 @@ impl Flooder {
         for part in parts {
             if !self.seen.contains(get_checksum(&part)) {
                 self.forward_bulk_item(cx, &part, Some(origin), source, transaction_bytes);
+                self.adopt_withheld_part(cx, &part, source);
             }
         }
     }

@@ -39,6 +39,11 @@ pub(super) struct Path {
     uplinks: SmallVec<[ConnectionId; UPLINK_COPIES]>,
 }
 
+fn find_remote_segment(cx: &Context<'_>, link: &Link) -> Option<SegmentId> {
+    let peer = link.peer.filter(|peer| peer.direction == Direction::Across)?;
+    cx.topology.get_graph().get_known_segment(cx.topology.get_index(peer.id)?)
+}
+
 impl Path {
     pub(super) fn new(
         cx: &Context<'_>,
@@ -66,16 +71,36 @@ impl Path {
     }
 
     /// Makes the item follow its origin's relay tree between regions, if the origin's segment is known.
+    ///
+    /// A hub also serves the children of each next segment whose hub is late.
     pub(super) fn use_relay_tree(&mut self, cx: &Context<'_>) {
         self.relay_links = self.origin_segment.map(|origin| {
-            let is_relay_link = |link: &Link| {
-                let peer = link.peer.filter(|peer| peer.direction == Direction::Across && link.role.carries_bulk);
-                let target =
-                    peer.and_then(|peer| cx.topology.get_graph().get_known_segment(cx.topology.get_index(peer.id)?));
-                target.is_some_and(|target| cx.topology.get_graph().get_segments().is_part_target(origin, target))
-            };
+            let segments = cx.topology.get_graph().get_segments();
+            let late_links = cx.links.iter_links().filter(|link| !cx.links.is_on_time(cx.env.now, link));
+            let late_relays = late_links.filter_map(|link| find_remote_segment(cx, link));
+            let bypass_targets: Vec<_> = (late_relays.filter(|relay| segments.is_part_target(origin, *relay)))
+                .flat_map(|relay| segments.list_part_targets(origin, relay))
+                .collect();
+            let is_target = |target| segments.is_part_target(origin, target) || bypass_targets.contains(&target);
+            let is_relay_link =
+                |link: &Link| link.role.carries_bulk && find_remote_segment(cx, link).is_some_and(is_target);
             cx.links.iter().filter(|(_, link)| is_relay_link(link)).map(|(connection, _)| connection).collect()
         });
+    }
+
+    /// Makes an adopted part go where the hubs of `origin` would have sent it, or to all regions if they have no links.
+    pub(super) fn replace_origin_hubs(&mut self, cx: &Context<'_>, origin: OwnerIndex) {
+        let graph = cx.topology.get_graph();
+        let targets =
+            graph.get_known_segment(origin).map(|origin| graph.get_segments().list_part_targets(origin, origin));
+        let is_target = |target| targets.as_ref().is_none_or(|targets| targets.is_empty() || targets.contains(&target));
+        // An adopted item goes only up, so the second hub does not get one that enters at the first.
+        let is_sole_hub = self.uplinks.is_empty() && self.source.is_some_and(|source| !cx.links.contains(source));
+        let is_relay_link = |link: &Link| {
+            (link.role.carries_bulk || is_sole_hub) && find_remote_segment(cx, link).is_some_and(is_target)
+        };
+        let links = cx.links.iter().filter(|(_, link)| is_relay_link(link));
+        self.relay_links = Some(links.map(|(connection, _)| connection).collect());
     }
 
     /// Returns whether the item is on its way out of its origin's region.

@@ -365,6 +365,10 @@ impl LinkSet {
                 for batch in batches.iter().filter(|batch| batch.has_target(connection)) {
                     link.sender.push_batch(env.now, batch);
                 }
+                if direction == Direction::Up {
+                    link.lateness.observe_output(env.now);
+                    env.timers.schedule(Timer::Links, link.get_probe_time(self.lateness.get_slack()));
+                }
                 link.sender.flush(env.now, tail_delay, link.peer.is_some_and(|peer| peer.needs_redundancy), send);
                 env.timers.schedule(Timer::Links, link.sender.get_deadline());
             }

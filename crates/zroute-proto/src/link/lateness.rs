@@ -20,6 +20,8 @@ pub(super) const MAX_LATENESS: Duration = REGION_TAIL_DELAY.saturating_add(PROBE
 /// A parent without data still sends heartbeats at this interval.
 const IDLE_INTERVAL: Duration = millis(270);
 const MAX_BASELINE: Duration = millis(1000);
+/// Under load, a parent's next batch follows a child's data within this time.
+const OUTPUT_TIMEOUT: Duration = millis(70);
 /// A node reports its greatest lateness of the current and the previous window.
 const WINDOW: Duration = millis(1000);
 /// Batches to a late neighbor are a quarter of its lateness apart, up to this.
@@ -149,6 +151,13 @@ impl NeighborLateness {
         self.lateness = report;
         if !matches!(self.expectation, Expectation::Datagram(due_at) if now < due_at) {
             self.expectation = Expectation::Heartbeats(now + IDLE_INTERVAL);
+        }
+    }
+
+    /// Records that this node has sent data up. Without other traffic, only a probe shows soon that a parent has failed.
+    pub(super) fn observe_output(&mut self, now: Time) {
+        if let Expectation::Heartbeats(due_at) = &mut self.expectation {
+            *due_at = (*due_at).min(now + OUTPUT_TIMEOUT);
         }
     }
 

@@ -115,8 +115,13 @@ impl Segments {
 
     /// Returns whether this segment forwards the parts of large transactions from `origin` to `target`.
     pub(crate) fn is_part_target(&self, origin: SegmentId, target: SegmentId) -> bool {
-        let list_targets = || list_children(&self.neighbors, &self.names, origin, self.own_segment);
+        let list_targets = || self.list_part_targets(origin, self.own_segment);
         self.part_targets[usize::from(origin)].get_or_init(list_targets).binary_search(&target).is_ok()
+    }
+
+    /// Returns the segments to which `sender` forwards those parts, in ascending order.
+    pub(crate) fn list_part_targets(&self, origin: SegmentId, sender: SegmentId) -> Vec<SegmentId> {
+        list_children(&self.neighbors, &self.names, origin, sender)
     }
 
     /// Returns the segment from which this one receives those parts.

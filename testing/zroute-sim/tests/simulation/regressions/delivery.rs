@@ -99,6 +99,22 @@ fn small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced(
 }
 
 #[test]
+fn transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused() -> TestResult {
+    run_scenario(&[("nrt", 6), ("syd", 3), ("gru", 2)], |simulation| {
+        simulation.run_for(seconds(6.0))?;
+        let region = list_ranked_hosts(simulation, 0);
+        let (hubs, owner) = (&region[..2], region[5]);
+        simulation.apply_to_hosts(hubs, Action::Pause)?;
+        simulation
+            .commit_write(owner, ClientWrite::Padded { keys: 2..202, state: State::Running, padding_bytes: 1000 })?;
+        let hosts = simulation.get_topology().get_other_hosts(hubs);
+        let has_arrived =
+            |simulation: &Simulation| hosts.iter().all(|&host| simulation.find_row(host, owner, 2).is_some());
+        simulation.wait_until(seconds(2.0), has_arrived).map(drop)
+    })
+}
+
+#[test]
 fn change_arrives_promptly_although_the_second_hub_pauses_before_it_confirms_a_subscription() -> TestResult {
     for (first_rank, gap_ms) in [0, 1].into_iter().flat_map(|rank| [100, 200, 300, 400].map(|gap_ms| (rank, gap_ms))) {
         println!("first_rank {first_rank}, gap_ms {gap_ms}");

@@ -25,26 +25,6 @@ fn three_consecutive_pauses_along_the_only_path_change_no_route() {
 }
 
 #[test]
-#[should_panic(expected = "do not show write 1 of n3 within 2s")]
-fn transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused() {
-    let scenario = |simulation: &mut Simulation| {
-        simulation.run_for(seconds(6.0))?;
-        let region = list_ranked_hosts(simulation, 0);
-        let (hubs, owner) = (&region[..2], region[5]);
-        simulation.apply_to_hosts(hubs, Action::Pause)?;
-        simulation
-            .commit_write(owner, ClientWrite::Padded { keys: 2..202, state: State::Running, padding_bytes: 1000 })?;
-        let hosts = simulation.get_topology().get_other_hosts(hubs);
-        let has_arrived =
-            |simulation: &Simulation| hosts.iter().all(|&host| simulation.find_row(host, owner, 2).is_some());
-        let delay = simulation.wait_until(seconds(10.0), has_arrived)?;
-        assert!(delay < seconds(2.0), "the transaction took {delay:?}");
-        Ok(())
-    };
-    run_scenario(&[("nrt", 6), ("syd", 3), ("gru", 2)], scenario).unwrap();
-}
-
-#[test]
 #[should_panic(expected = "the stop took")]
 fn stop_that_is_lost_between_regions_arrives_in_two_seconds_if_its_owner_pauses_with_the_hubs() {
     let scenario = |simulation: &mut Simulation| {
