@@ -307,7 +307,8 @@ impl StandbyLinks {
                 continue;
             }
             if let Some(gap) = open_gap.filter(|_| provider.replay_from.is_none()) {
-                let from = gap.start.saturating_sub(REPLAY_MARGIN);
+                // An item can reach the provider a one-way delay and a batch before this region, and the request takes as long.
+                let from = gap.start.saturating_sub(2 * REPLAY_MARGIN + provider.rtt.unwrap_or_default());
                 (provider.replay_from, provider.hello_due_at, self.is_active) = (Some(from), now, true);
                 replays.push(Replay { connection, from });
             }

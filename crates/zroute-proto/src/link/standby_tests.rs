@@ -52,6 +52,13 @@ fn provider_that_reports_lateness_is_the_last_choice_and_only_for_a_total_gap() 
 }
 
 #[test]
+fn replay_starts_a_round_trip_and_two_batches_before_the_gap() {
+    let gap = SupplyGap { start: START, is_total: true };
+    let replays = create_links().update_subscriptions(START + millis(170), Duration::ZERO, Some(gap));
+    assert_eq!(replays[..], [Replay { connection: FIRST, from: START - millis(110) }]);
+}
+
+#[test]
 fn subscription_outlasts_its_cause_by_the_overlap() {
     let mut standby = create_links();
     subscribe(&mut standby, START);
