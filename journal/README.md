@@ -17,7 +17,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [flooding](design/flooding.md) | Topology, redundancy and flush times |
 | [random-relays](design/random-relays.md) | Hubs with standby links, against random relays |
 | [shared-batches](design/shared-batches.md) | One encoded batch for many links, and what 0.4.0 costs beside 0.3.0 |
-| [failover](design/failover.md) | Standby links for a region whose hubs stop |
+| [failover](design/failover.md) | Standby links, probes and reported lateness for a region whose hubs stop |
 | [slow-neighbors](design/slow-neighbors.md) | Bypassing a neighbor that is slow or does not serve |
 | [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
 | [overload](design/overload.md) | Why the fleet collapsed under overload |

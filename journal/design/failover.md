@@ -56,3 +56,54 @@ A standby provider now gets all outbound items that the node still holds: one se
 changed by over 2 ms. Bytes between regions changed by at most 0.4 kB per change, except for 11.9 against 11.0 in one case. `overload` gave equal output.
 
 A guess that was not built: repeating a fetch once its source has missed a hello. That would gain at most 0.8 s, and nothing without a later write.
+
+## Probes and lateness
+
+A parent was late after 70 ms of silence, a timeout that grew with the parent's own gaps up to 700 ms. So a starved hub taught its children to wait, and a second rule, a report of
+a backlog in three classes, undid that. A child also stayed subscribed to its late parent, and received two streams.
+
+The limit is the detection, a round trip to the new supplier, and the path: 170 ms, up to 100 ms and 140 ms. The detection is 70 ms of silence, 50 ms for the parent's probe,
+and 50 ms for those of all other uplinks together.
+
+Now each hello reports how late its sender's timers and input have been. A neighbor is late by that report or by an unanswered probe, and a node changes its parent instead of adding one.
+
+| Option | Result |
+| --- | --- |
+| The age of the supply in each batch | Not built. A node whose supply is late fails over itself, and a stalled one sends no batch. A hello after each rise costs no bytes in steady state |
+| A node's lateness is the delay of its input | Rejected on paper. A hub that stalls between its timestamp and its send makes its children look late, and so tolerant. That delay counts only during a backlog |
+| Timeouts grow only with the node's own lateness | In an overload the hubs are later than their children, which all left them. See the table below |
+| **They also grow with the median lateness of other regions' hubs,** which hellos pass down the tree | Chosen. It cannot tell an overload from the starvation of most hubs |
+| A starved hub gives up its links | Not built. Ranks decide the direction of links, so a flag in the link record would have to change uplinks, the choice of remote hubs and spare links, and it floods records when all hubs are late. An overrun hub gets no transactions, which ends its part in flooding |
+
+Simulated, with `overload --regions iad,fra --region-nodes 12 --rate 10000 --seconds 10 --core-share 0.03`, during the ten seconds:
+
+| | Changes of the parent; standby subscriptions | Duplicates | Slowest stop |
+| --- | --- | --- | --- |
+| Before, and before shared batches | 6; not counted | 624,000 | 1.1 s |
+| Own lateness only | 80; 21 | 1,221,000 | 2.1 s |
+| With the hubs' median | 14; 1 | 324,000 | 0.8 s |
+
+**A hole in the replay.** Single stops took 0.6 to 1.9 s at the start of a starvation. A standby provider replayed from 50 ms before the gap on its own clock. An item of its region reaches it a one-way
+delay before the subscriber's hubs, and the request takes as long. The replay now starts a round trip and 100 ms earlier.
+
+**An idle fleet** had no packet to miss, so a failure showed after 700 ms. A parent's heartbeats now count as promised, and a node that has sent data up expects some packet within 70 ms.
+
+## The bulk class
+
+| Change | Reason |
+| --- | --- |
+| The bulk parent follows the live one, and a new parent gets the outbound bulk items too | They waited for offers |
+| A node requests the offers of a new supplier at once, and a provider sends them within 10 ms | They waited for 100 ms, 350 ms and a round trip |
+| The adopting hubs send parts to the origin's children in the relay tree | Later relays need no change, and the region sends 6 copies instead of 34 |
+| A hub also serves the children of a late relay | Regions behind the failed one waited for offers |
+
+Simulated in an idle fleet of 20 nodes in six regions, with both hubs of `iad` paused and a write inside and outside it. The times are until all running nodes have both, in the worst of three seeds.
+
+| The writes follow the pause by | 1 row | 100 rows | 200 kB in parts |
+| --- | --- | --- | --- |
+| 0 s | 341 ms | 341 ms | **954 ms** |
+| 1 s | 82 ms | 69 ms | 91 ms |
+| 2 s | 60 ms | 64 ms | 73 ms |
+
+A hub notices a paused relay in another region only after 700 ms without a hello, which probably explains the miss. A probe with the first part would find it sooner, but a relay that is busy with
+the same transaction would fail that probe, and its children would get a second copy.

@@ -12,8 +12,8 @@
 
 **Cost.** While a node subscribes over a standby link, the small bulk transactions that it forwards cross between regions up to three times.
 
-**What remains.** A transaction above 32 KiB after compression travels in parts, and still waits for new hubs: 2.2 to 2.7 s when last simulated. An overload causes
-subscriptions too, and pushing parts would then multiply the traffic that caused it. By an estimate from the timeouts, offers would be no faster than new hubs.
+**Parts.** A transaction above 32 KiB after compression travels in parts, and at first still waited 2.2 to 2.7 s for new hubs. Pushing parts over standby links would have multiplied
+an overload, while that caused subscriptions too. It no longer does, and [parts are adopted](../../design/failover.md#the-bulk-class).
 
 **Tests.** `tests/faults/capacity/bulk_class_write_waits_for_paused_hubs.py` and `small_bulk_transaction_leaves_its_region_before_the_paused_hubs_are_replaced`.
-`transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused` is expected to fail, and takes 2.9 s.
+`transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused` took 2.9 s before that.
