@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use zroute_proto::log::Damage;
-use zroute_proto::{ChangeSet, ChangeSetBuilder, DiskError, Event, Write, WriteId};
+use zroute_proto::{ChangeSet, ChangeSetBuilder, Channel, DiskError, Event, Write, WriteId};
 use zroute_table::State;
 
 use crate::fixture::{Fixture, NAMES, NODE, get_address, get_id};
@@ -105,4 +105,21 @@ fn writes_are_acknowledged_during_a_compaction_and_each_log_has_them() {
     assert!(concurrent_count >= 10 * compaction_count, "{concurrent_count} writes in {compaction_count} compactions");
     fixture.run_for(0);
     assert_eq!(restore_log(&fixture.log_file), (Damage::None, fixture.node.get_status().digest));
+}
+
+#[test]
+fn transaction_with_a_stop_is_bulk_only_if_it_routes_over_sixteen_rows() {
+    for (routable_count, is_bulk) in [(16, false), (17, true)] {
+        let (mut fixture, mut builder) = (Fixture::start(), ChangeSetBuilder::default());
+        for index in 0..33 {
+            let state = if index < routable_count { State::Running } else { State::Stopped };
+            builder
+                .push_upsert(&index.to_string(), "web", get_address(NAMES[NODE]), state, 1, &BTreeMap::new())
+                .unwrap();
+        }
+        fixture.node.submit_write(fixture.now, WriteId(1), Write::Changes(builder.finish().unwrap()));
+        fixture.run_for(100);
+        assert_eq!(fixture.count_rows(NODE), 33);
+        assert_eq!(fixture.network.messages.iter().any(|(_, channel, _)| *channel == Channel::Bulk), is_bulk);
+    }
 }

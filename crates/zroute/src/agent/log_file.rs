@@ -247,6 +247,20 @@ mod tests {
     }
 
     #[test]
+    fn appends_between_the_parts_of_a_replacement_go_to_the_previous_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows.log");
+        let mut log_file = LogFile::new(path.clone(), None);
+        log_file.replace_content(&["old".into()], true, true).unwrap();
+        log_file.replace_content(&["new".into()], true, false).unwrap();
+        log_file.append_content(&["-first".into()]).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "old-first");
+        log_file.replace_content(&["-last".into()], false, true).unwrap();
+        log_file.append_content(&["-second".into()]).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "new-last-second");
+    }
+
+    #[test]
     fn append_fails_after_another_process_has_modified_the_log() {
         for foreign_content in ["", "check", "CHECKPOINT-FIRST", "checkpoint-first-foreign"] {
             let directory = tempfile::tempdir().unwrap();
