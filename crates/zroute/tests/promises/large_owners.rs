@@ -60,6 +60,16 @@ pub(crate) async fn wait_for_equal_tables(fleet: &Fleet, replicas: &[Agent], row
     check_memory_during("convergence", replicas, convergence).await
 }
 
+fn delete_table_and_checkpoint(agent: &Agent) -> Result<()> {
+    for entry in fs::read_dir(&agent.data_directory)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("checkpoint.") {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(fs::remove_file(&agent.table_path)?)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() -> Result<()> {
     let fleet = start_fleet(&[("nrt", 4)]).await?;
@@ -68,13 +78,18 @@ async fn largest_owner_is_served_merged_and_recovered_within_the_memory_bound() 
     write_rows(owner, 0..250_000, 1024).await?;
     wait_for_equal_tables(&fleet, replicas, 250_000).await?;
 
-    // A first merge, then later merges below and above the staging limit.
+    // The rows come from the checkpoint.
     let restarted = &replicas[0];
+    restarted.restart_with_table(Disk::Current, TableState::Deleted)?;
+    limit_memory(restarted)?;
+    wait_for_equal_tables(&fleet, replicas, 250_000).await?;
+
+    // A first merge, then later merges below and above the staging limit.
     for rewritten_count in [None, Some(40_000), Some(100_000)] {
         restarted.kill()?;
         match rewritten_count {
             Some(row_count) => write_rows(owner, 0..row_count, 1024).await?,
-            None => fs::remove_file(&restarted.table_path)?,
+            None => delete_table_and_checkpoint(restarted)?,
         }
         restarted.start()?;
         limit_memory(restarted)?;
