@@ -8,7 +8,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::change::{ChangeValidator, MAX_CHANGE_BYTES};
-use super::compression::BlockReader;
+use super::compression::{BlockReader, FRAME_BYTES};
 use super::rope::Rope;
 use super::transaction::{TransactionHeader, decode_header, estimate_staged_bytes};
 use crate::encoding::{CHECKSUM_BYTES, compare_checksum};
@@ -17,6 +17,9 @@ use crate::rejection::{InputError, contain_panic};
 
 /// The item kind and the header take less than this, even with redundant bytes in their numbers.
 const MAX_HEADER_BYTES: usize = 80 + super::actor::MAX_ACTOR_BYTES;
+
+/// The most that a stream holds decompressed: one slice, and the rest of its last frame.
+pub(crate) const MAX_WINDOW_BYTES: usize = MAX_ATOMIC_CHANGES * MAX_CHANGE_BYTES + FRAME_BYTES;
 
 /// Returns the header of the transaction that `encoded[..end]` begins, and the range of what follows it.
 fn read_header(encoded: &Rope, end: usize) -> Result<(TransactionHeader, Range<usize>), InputError> {

@@ -230,7 +230,7 @@ impl Flooder {
         if cx.replicas.has_staging_capacity(index, staged_bytes) {
             let pending =
                 UnvalidatedTransaction { index, source: connection, withheld_parts, staged_bytes, validation };
-            self.advance_validation(cx, pending);
+            self.start_validation(cx, pending);
         } else {
             cx.replicas.defer_transaction(cx.env, index, &header, "staged bytes");
         }

@@ -111,7 +111,7 @@ impl Flooder {
             let validation = Validation::new(item.clone().into(), PrefixValidation::default())?;
             let pending =
                 UnvalidatedTransaction { index, source: connection, withheld_parts: None, staged_bytes, validation };
-            self.advance_validation(cx, pending);
+            self.start_validation(cx, pending);
             return Ok(());
         }
         match sealed.validate() {

@@ -16,8 +16,17 @@ pub(super) fn is_quarantined(cx: &Context<'_>, index: OwnerIndex, header: &Trans
 }
 
 impl Flooder {
+    /// Validates large transactions in the order of their arrival.
+    pub(super) fn start_validation(&mut self, cx: &mut Context<'_>, pending: UnvalidatedTransaction) {
+        if cx.replicas.has_unvalidated() {
+            cx.replicas.push_unvalidated(pending, false);
+        } else {
+            self.advance_validation(cx, pending);
+        }
+    }
+
     /// Validates one frame of a large transaction. A valid one is forwarded and applied.
-    pub(super) fn advance_validation(&mut self, cx: &mut Context<'_>, mut pending: UnvalidatedTransaction) {
+    fn advance_validation(&mut self, cx: &mut Context<'_>, mut pending: UnvalidatedTransaction) {
         let (index, header, source) = (pending.index, pending.validation.header, Some(pending.source));
         match pending.validation.advance() {
             Ok(Some(_)) if is_quarantined(cx, index, &header) => {}
@@ -32,7 +41,7 @@ impl Flooder {
                 }
                 cx.replicas.stage_transaction(cx.env, index, header, changes);
             }
-            Ok(None) => cx.replicas.push_unvalidated(pending),
+            Ok(None) => cx.replicas.push_unvalidated(pending, true),
             Err(error) => {
                 pending.withheld_parts.iter().flatten().for_each(|part| self.seen.insert(cx.env.now, part));
                 let sample = pending.validation.get_encoded().read_range(0..PART_BYTES);
@@ -44,7 +53,7 @@ impl Flooder {
         }
     }
 
-    /// Continues the validation whose turn it is, or else that of an incomplete transaction or of a duplicate.
+    /// Continues the oldest validation, or else that of an incomplete transaction or of a duplicate.
     pub(crate) fn validate_next_slice(&mut self, cx: &mut Context<'_>) {
         if let Some(pending) = cx.replicas.pop_unvalidated() {
             self.advance_validation(cx, pending);

@@ -5,7 +5,7 @@ use zroute_table::{OwnerIndex, State};
 
 use super::ReplicaStore;
 use crate::data::change::{Change, ChangeIter};
-use crate::data::stream::Validation;
+use crate::data::stream::{MAX_WINDOW_BYTES, Validation};
 use crate::data::transaction::Transaction;
 use crate::environment::Environment;
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
@@ -20,7 +20,10 @@ const RECEIVER_LIVE_RATE: Rate = Rate { per_second: 4 * OWNER_LIVE_RATE.per_seco
 /// The part of that budget which exempt transactions may use up.
 const UNCONDITIONAL_LIVE_RATE: Rate = Rate { burst: RECEIVER_LIVE_RATE.burst / 64, ..RECEIVER_LIVE_RATE };
 
-/// A large transaction whose validation has begun. Its bytes count as staged.
+/// A longer queue of staged transactions counts as decompressed, so that no input costs a scan of all of it.
+const MAX_SCANNED_TRANSACTIONS: usize = 1024;
+
+/// A large transaction that waits for the end of its validation. Its bytes count as staged.
 #[derive(Debug)]
 pub(crate) struct UnvalidatedTransaction {
     pub index: OwnerIndex,
@@ -57,10 +60,11 @@ impl ReplicaStore {
             || self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
     }
 
-    pub(crate) fn push_unvalidated(&mut self, pending: UnvalidatedTransaction) {
+    /// A transaction whose validation `has_begun` stays first, so that the ids of the others take no memory yet.
+    pub(crate) fn push_unvalidated(&mut self, pending: UnvalidatedTransaction, has_begun: bool) {
         self.members[pending.index].staged_bytes += pending.staged_bytes;
         self.staged_bytes += pending.staged_bytes;
-        self.unvalidated.push_back(pending);
+        if has_begun { self.unvalidated.push_front(pending) } else { self.unvalidated.push_back(pending) }
     }
 
     pub(crate) fn pop_unvalidated(&mut self) -> Option<UnvalidatedTransaction> {
@@ -82,7 +86,18 @@ impl ReplicaStore {
 
     pub(crate) fn has_staging_capacity(&self, index: OwnerIndex, byte_count: usize) -> bool {
         self.members[index].staged_bytes + byte_count <= MAX_OWNER_PENDING_BYTES
-            && self.staged_bytes + byte_count <= MAX_PENDING_BYTES
+            && (self.staged_bytes + byte_count <= MAX_PENDING_BYTES
+                || self.staged_bytes + byte_count <= MAX_PENDING_BYTES + self.count_unexpanded_bytes())
+    }
+
+    /// Returns the staged bytes that take no memory, because their transactions stay compressed but for one slice.
+    fn count_unexpanded_bytes(&self) -> usize {
+        let unvalidated =
+            self.unvalidated.iter().map(|pending| (pending.staged_bytes, pending.validation.get_encoded()));
+        let staged = self.staged.iter().take(MAX_SCANNED_TRANSACTIONS);
+        let staged = staged.filter_map(|staged| Some((staged.staged_bytes, staged.changes.get_compressed_bytes()?)));
+        let streams = unvalidated.chain(staged);
+        streams.map(|(staged_bytes, encoded)| staged_bytes.saturating_sub(encoded.len() + MAX_WINDOW_BYTES)).sum()
     }
 
     #[inline]

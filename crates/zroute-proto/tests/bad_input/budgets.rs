@@ -5,7 +5,7 @@ use zroute_proto::wire::{Differences, FetchReply, Head, Message, Notice, Payload
 use zroute_proto::{Change, Channel, DotSet, NodeId, RejectionReason, Snapshot};
 use zroute_table::State;
 
-use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, NODE, create_entry, create_transaction, get_id};
+use crate::fixture::{FAULTY, Fixture, HEALTHY, NAMES, NEIGHBORS, NODE, create_entry, create_transaction, get_id};
 use crate::inputs::{create_coverage, create_ids, create_snapshot, create_upsert, create_upserts, replace_seen_dots};
 
 /// Returns a node that defers rows above 1,250.
@@ -109,6 +109,19 @@ fn staged_bytes_of_one_owner_leave_room_for_another() {
     fixture.run_for(0);
     assert_deferred(&fixture, "staged bytes");
     assert_eq!(fixture.count_rows(HEALTHY), 200_000);
+}
+
+#[test]
+fn compressed_transactions_of_several_owners_may_exceed_the_staging_budget_decompressed() {
+    let (mut fixture, ids) = (Fixture::start(), create_ids("a", 50_000));
+    let metadata = postcard::to_stdvec(&[("key", "x".repeat(1000))][..]).unwrap();
+    let mut changes = create_upserts(&ids);
+    changes.iter_mut().flat_map(|change| &mut change.content).for_each(|content| content.metadata = &metadata);
+    for owner in NEIGHBORS {
+        fixture.send_bytes(owner, Channel::Bulk, create_transaction(owner, 0, &changes));
+    }
+    fixture.run_for(0);
+    assert_eq!((NEIGHBORS.map(|owner| fixture.count_rows(owner)), fixture.rejections.len()), ([ids.len(); 3], 0));
 }
 
 #[test]
