@@ -26,6 +26,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
 | [bulk](design/bulk.md) | A change of 100,000 rows |
 | [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
+| [write-path](design/write-path.md) | Bulk writes and single writes, from the request on |
 | [forwarding-before-applying](design/forwarding-before-applying.md) | Sending a large transaction before applying it |
 | [columns](design/columns.md) | Encoding changes in columns |
 | [apply](design/apply.md) | What a receiver pays for a change, and returning the memory of deleted rows |
