@@ -227,8 +227,8 @@ impl Agent {
                 self.name,
                 self.read_log_tail()
             );
-            // Frequent polls would slow a host on which many agents start. This adds at most 3% to a measured time.
-            tokio::time::sleep(READY_POLL_INTERVAL.max(start.elapsed() / 32)).await;
+            // Frequent polls would slow a host on which many agents start. This adds at most 6% to a measured time.
+            tokio::time::sleep(READY_POLL_INTERVAL.max(start.elapsed() / 16)).await;
         }
         Ok(())
     }

@@ -35,12 +35,20 @@ const MIN_STOP_GRACE: Duration = millis(900);
 const UNMASK_MARGIN: Duration = millis(800);
 /// Interval at which the replicas of masked owners are checked.
 const CHECK_INTERVAL: Duration = millis(50);
+/// A check visits every owner with an uncovered summary, so a series of checks has this interval for each, up to the maximum.
+const CHECK_INTERVAL_PER_OWNER: Duration = Duration::from_micros(250);
+const MAX_CHECK_INTERVAL: Duration = millis(400);
 /// The owners whose state is prefetched together.
 const PREFETCHED_OWNERS: usize = 64;
 
 const _: () = assert_ascending(&[FLOOD_GRACE, UNMASK_MARGIN, MIN_STOP_GRACE, STOP_TIMEOUT]);
 const _: () = assert_ascending(&[STOP_TIMEOUT.saturating_add(MIN_STOP_GRACE), STABLE_FIELD_AGE]);
-const _: () = assert_ascending(&[TOLERATED_PAUSE, STOP_TIMEOUT, WITHDRAWAL_TIMEOUT]);
+const _: () = assert_ascending(&[
+    TOLERATED_PAUSE,
+    STOP_TIMEOUT,
+    STOP_TIMEOUT.saturating_add(MAX_CHECK_INTERVAL),
+    WITHDRAWAL_TIMEOUT,
+]);
 
 /// What the tracker uses.
 pub(crate) struct Context<'a> {
@@ -143,6 +151,8 @@ impl StopTracker {
 
     /// Masks the owners whose stops are overdue, and unmasks those whose stops have arrived.
     pub(crate) fn check_pending_owners(&mut self, cx: &mut Context<'_>) {
+        let interval = MAX_CHECK_INTERVAL.min(CHECK_INTERVAL_PER_OWNER * self.pending_owners.len() as u32);
+        cx.env.timers.charge_run(Timer::Stops, cx.env.now, interval);
         std::mem::take(&mut self.pending_owners).into_iter().for_each(|index| self.check_owner(cx, index));
     }
 

@@ -26,6 +26,8 @@ const ROUND_INTERVAL: Duration = millis(2000);
 const FAST_ROUND_INTERVAL: Duration = millis(400);
 /// A reply can list every member, so in a large fleet that interval is this long for each member.
 const FAST_ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(125);
+/// The same once the node has its link map. A node that is behind differs in every bucket, and has no time to spare.
+const CATCH_UP_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(600);
 /// A neighbor's digests are answered at most this often.
 const MIN_ANSWER_INTERVAL: Duration = millis(20);
 const MEMBERS_PER_BUCKET: usize = 8;
@@ -34,7 +36,9 @@ const MAX_BUCKETS: usize = (MAX_OWNERS / MEMBERS_PER_BUCKET).next_power_of_two()
 const MAX_MESSAGE_LINKS: usize = 100_000;
 
 fn get_fast_round_interval(cx: &Context<'_>) -> Duration {
-    (FAST_ROUND_INTERVAL_PER_MEMBER * cx.topology.count_members() as u32).clamp(FAST_ROUND_INTERVAL, ROUND_INTERVAL)
+    let is_joining = cx.state.get_map_phase() == Phase::Joining;
+    let interval_per_member = if is_joining { FAST_ROUND_INTERVAL_PER_MEMBER } else { CATCH_UP_INTERVAL_PER_MEMBER };
+    (interval_per_member * cx.topology.count_members() as u32).clamp(FAST_ROUND_INTERVAL, ROUND_INTERVAL)
 }
 
 fn get_bucket(id: NodeId, bucket_count: usize) -> usize {

@@ -22,6 +22,8 @@ use crate::wire::{FetchReply, FetchRequest, Message};
 
 /// Least time between two passes over the fetches, so that requests are batched.
 const PASS_INTERVAL: Duration = millis(10);
+/// A pass visits every fetch, so a series of passes has this interval for each.
+const PASS_INTERVAL_PER_FETCH: Duration = Duration::from_micros(50);
 /// While bulk transactions arrive at most this far apart, missing versions are probably queued behind them.
 const BULK_QUIET_TIME: Duration = millis(200);
 const MAX_BULK_WAIT: Duration = millis(3000);
@@ -281,6 +283,7 @@ impl Synchronizer {
 
     /// `last_bulk_time` is the arrival of the last flooded item on a bulk channel.
     pub(crate) fn send_fetch_requests(&mut self, cx: &mut Context<'_>, last_bulk_time: Option<Time>) {
+        cx.env.timers.charge_run(Timer::Fetch, cx.env.now, PASS_INTERVAL_PER_FETCH * self.fetches.len() as u32);
         let mut fetches = std::mem::take(&mut self.fetches);
         let mut requests = BTreeMap::<ConnectionId, Vec<FetchRequest>>::new();
         let (mut deadline, mut ended_transfers) = (NEVER, Vec::new());
