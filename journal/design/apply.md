@@ -48,12 +48,15 @@ of each fall in instructions is the build's.
 | Stages that prefetch the owner, its tombstones and its journal; one writer is stored inline | About 750 ns | About 320 ns |
 | The owners' stops are prefetched | 360 ns | 170 ns |
 | All of these | 17,900; 7.4 µs | 13,500; 3.9 µs |
-| `prefetcht1` in the writer; readers keep `prefetcht0` | 3.8 to 5.2 µs | 3.7 to 4.8 µs: 0 to 15% less in seven cases, and 1% more in one |
+| `prefetcht1` in the writer; readers keep `prefetcht0` | 3.8 to 5.2 µs | 3.5 to 4.8 µs: 2 to 15% less in six cases, and 1% more in one |
+
+Two later changes were not timed alone: an owner's index is sized for its transaction, where growth took 640 of a loaded row's 6,600 instructions, and a label is checked as two
+vectors, in 25 to 45 instructions instead of 5 for each byte.
 
 The history now adds 3.6 to 3.8% (`compare-history`).
 
 **Gaps.** The missing dots of an owner are listed once for each commit, not for each transaction. The highest version takes a search for each writer, and filling the
-oldest gap moves no later range. Filling a gap in the middle of a set still moves the shorter side, at most 256 KiB.
+oldest gap moves no later range. A change in the middle of a set still moves ranges, at most 512 KiB.
 
 ## Checkpoint
 

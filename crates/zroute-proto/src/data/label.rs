@@ -20,17 +20,23 @@ pub enum InvalidLabel {
 
 /// Returns whether `text` is a label in its stored, lower-case form.
 pub(crate) fn is_label(text: &str) -> bool {
-    // A table, because a branch between letters and digits is mispredicted for half of a random id's bytes.
-    static IS_LABEL_BYTE: [bool; 256] = {
-        let (mut table, mut byte) = ([false; 256], 0);
-        while byte < table.len() {
-            table[byte] = matches!(byte as u8, b'a'..=b'z' | b'0'..=b'9' | b'-');
-            byte += 1;
-        }
-        table
-    };
-    (1..=MAX_LABEL_BYTES).contains(&text.len())
-        && text.bytes().fold(true, |is_valid, byte| is_valid & IS_LABEL_BYTE[usize::from(byte)])
+    /// It has no branch, since one between letters and digits is mispredicted for half of a random id's bytes.
+    #[inline(always)]
+    fn are_label_bytes(bytes: &[u8]) -> bool {
+        let is_invalid = |byte: u8| (byte.wrapping_sub(b'a') >= 26) & (byte.wrapping_sub(b'0') >= 10) & (byte != b'-');
+        bytes.iter().fold(0, |invalid, byte| invalid | u8::from(is_invalid(*byte))) == 0
+    }
+    /// Checks `bytes`, of which there are `LENGTH` to twice as many, as two vectors that may overlap.
+    #[inline(always)]
+    fn check_ends<const LENGTH: usize>(bytes: &[u8]) -> bool {
+        are_label_bytes(&bytes[..LENGTH]) & are_label_bytes(&bytes[bytes.len() - LENGTH..][..LENGTH])
+    }
+    match text.len() {
+        8..=16 => check_ends::<8>(text.as_bytes()),
+        17..=32 => check_ends::<16>(text.as_bytes()),
+        1..=MAX_LABEL_BYTES => are_label_bytes(text.as_bytes()),
+        _ => false,
+    }
 }
 
 /// Folds `text` to lower case and checks that it is a DNS label.
@@ -57,5 +63,23 @@ impl NodeId {
 impl fmt::Debug for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_byte_of_a_label_of_any_length_is_checked() {
+        for length in 1..=MAX_LABEL_BYTES + 1 {
+            for (index, byte) in (0..length).flat_map(|index| (0..0x80).map(move |byte| (index, byte))) {
+                let mut bytes = vec![b'a'; length];
+                bytes[index] = byte;
+                let expected = length <= MAX_LABEL_BYTES && matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+                assert_eq!(is_label(str::from_utf8(&bytes).unwrap()), expected, "{bytes:?}");
+            }
+        }
+        assert!(!is_label("") && !is_label("instance-é"));
     }
 }

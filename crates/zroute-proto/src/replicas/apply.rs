@@ -341,6 +341,10 @@ impl ReplicaStore {
     ) -> Option<usize> {
         let (change_count, dot_set) = ((dots.end - dots.start) as usize, DotSet::from(dots));
         self.reserve_changes(env, index, dots, encoded)?;
+        if change_count > 1 && ChangeIter(encoded).next().is_some_and(|change| change.content.is_some()) {
+            // An index that grows row by row is rehashed four times over.
+            self.store.table.reserve_owner_rows(index, change_count);
+        }
         let member = &mut self.members[index];
         let (was_awaiting_catch_up, replica) = (member.is_awaiting_catch_up(), &mut member.replica);
         if !replica.history.is_continued_by(dots) {
