@@ -59,6 +59,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [unverified-rows](design/unverified-rows.md) | Rows from an old or empty disk, the two rules of the quorum, and what no design avoids |
 | [live-boot](design/live-boot.md) | Outdated link records, and one link for each process |
 | [cold-start](design/cold-start.md) | The start of a whole fleet |
+| [control-plane-damping](design/control-plane-damping.md) | Why thousands of agents collapsed under overload, and the budgets that end it |
 | [mass-restart](design/mass-restart.md) | The restart of most of a region |
 | [key-rotation](design/key-rotation.md) | Rotating the cluster key without closing connections |
 

@@ -1,7 +1,54 @@
 # Where the time goes
 
-**The question for 80 hosts.** One machine holds 56 agents, whose tree has two levels and whose per-member state fits a cache. With 3,000, is each
-phase limited by the agents' CPU time, by a few slow nodes, or by waiting for other nodes? Which functions take the time there?
+3,000 agents on 80 virtual hosts of 8 cores, with 400,000 rows, 2,000 changes/s and 5,000 lookups/s on each node. The figures are the lab's
+[Completion table](../../testing/zroute-lab/README.md#figures). Each run is one run, on other hosts. A host's agents get about 5 of its cores,
+or 0.13 each: the lab, the emulator, the tunnels between hosts and the hypervisor take the rest.
 
-**The question for 20 hosts.** That run collapsed. 1,500 agents with 75 on a host track as many members on each host. Do they collapse too, does 0.3.0,
-and which messages and timers multiply?
+**The question for 80 hosts.** One machine holds 56 agents, whose tree has two levels and whose per-member state fits a cache. With 3,000, is each
+phase limited by the agents' CPU time, by a few slow nodes, or by waiting for other nodes?
+
+## The limits
+
+They are estimates: the light time of the necessary round trips, plus the necessary CPU time of a host's 38 agents on its 8 cores. A row costs
+1 µs to insert and a change 2 µs to apply, which is a few dependent cache misses of 120 ns.
+
+| Event | Counted | Limit, s |
+| --- | --- | --- |
+| A change | The direct delay to 99% of the nodes. At 20,000/s the changes need 1.5 of 8 cores, so the limit stays | 0.14 |
+| Cold start | Four round trips of 0.28 s, and a record and a confirmation of each member at 8 µs | 1.3 |
+| A start without a table | Two round trips, and 400,000 rows on a spare core | 1.0 |
+| 192 restarts, 38 on a host | Two round trips, and a scan of each table at 9 GB/s, 20,000 changes and 3,000 confirmations | 0.9 |
+| The heal of a 15 s cut | Three round trips, and 30,000 changes | 1.1 |
+| 100,000 rows | 0.13 s of light, and the inserts | 0.6 |
+
+## Run 1: 2f34aeb3, before the speed work
+
+**The fleet collapsed, and no phase finished.** Half of the hosts were ready after 30 s, and six not after 60 s. The others then stayed about 90% busy for five minutes,
+also without any change. The `protocol` threads had 63 to 80% of all samples, and no function had over 8% of theirs.
+[control-plane-damping.md](../design/control-plane-damping.md) has the cause: hubs fell 6 s behind, lost their links, and so caused more hubs, links and link records.
+
+## Run 2: f92f1ab1, with that damping, deltas and probes
+
+The agents had counters and a thread clock around each task, which cost about a tenth of their CPU time. One host left no result, and the worst lost half of its time to the hypervisor.
+"Thread" is the share of the `protocol` thread's time: computing / in the kernel, which sends and receives / waiting for a core / waiting for input. It never waits for the disk,
+and the hosts did so for at most 1% of their time. Rows of changes give each node's slowest 1%.
+
+| Event | Limit, s | Half | 90% | Last | Thread of the first 90% | Their hosts busy | Why the last 1% were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 1.3 | 24.7 | 26.9 | 33.8 | 7 / 3 / 30 / 61 | 62% | Waiting for others (74%), on hosts with 16% stolen |
+| Changes at 2,000/s; the typical one took 0.176 | 0.14 | 0.176 | 0.191 | 0.63 | 3 / 1 / 3 / 93 | 33% | Two slower hosts, with 48% stolen |
+| 270 of iad's 300 paused | 0.14 | 0.162 | 0.218 | 0.63 | 4 / 1 / 7 / 87 | 43% | Hosts with 14% stolen |
+| Those resumed | 0.14 | 0.185 | 0.64 | 6.9 | 5 / 2 / 11 / 82 | 52% | More work: they are the resumed nodes, and waited for a core (73%) |
+| Both hubs of iad starved | 0.14 | 0.204 | 0.39 | 4.2 | 5 / 1 / 7 / 87 | 45% | The fault: waiting for input (84%) |
+| 100 start without tables | 1.0 | 5.9 | 6.0 | 6.2 | 17 / 3 / 17 / 63 | 60% | No tail. All wait equally long |
+| 192 of fra's 240 restart | 0.9 | 21.6 | 24.9 | 28.9 | 10 / 2 / 73 / 15 | 87% | 20% stolen, on saturated hosts |
+| syd heals, inside | 1.1 | 60 | 109 | Never | 11 / 2 / 81 / 6 | 87% | The same saturated hosts |
+| 100,000 rows from one owner | 0.6 | 2.7 | 3.8 | Never | 9 / 4 / 38 / 50 | 77% | syd, still in its heal |
+| 100,000 rows from all owners | 0.6 | 28 | 56 | Never | 11 / 2 / 61 / 26 | 88% | syd |
+| 10,000 and 20,000 changes/s | 0.14 | 32; 41 | 51; 69 | Never | 11 / 2 / 57 / 30 | 87% | The fleet had not recovered from the previous row |
+
+No lookup showed a version going backward, an undone stop or a row that nobody wrote. The final tables differed.
+
+**The machines were busy, with work that their own lateness had caused.** A live change took about 6 µs. A merge took about 200 µs, since the server, the requester
+and the checkpoint each scanned the owner's rows. A node that fell behind lost its live input, fetched instead, and so stayed behind. During the rows from all owners, the
+transactions themselves took 2.2 of an agent's 13% of a core. Passes over 3,000 open fetches and overdue stops took 3.1, and merges of rows that were only queued most of the rest.

@@ -12,6 +12,7 @@ Expected: within 40 s the owner is ready with the rewritten rows, and all tables
 # case: fixed K144 -- --large
 # case: fixed K144 -- --backup
 
+import json
 import sys
 import time
 
@@ -50,10 +51,10 @@ with fleet:
         owner.commit_changes(make_web_rows(100)[start : start + BATCH_SIZE])
     fleet.wait_for_equal_digests(20)
     backup = create_backup(owner) if "--backup" in sys.argv else None
-    rewrite, applied_count = make_web_rows(50), count_applied_changes()
+    rewrite, applied_count = json.dumps({"changes": make_web_rows(50)}).encode(), count_applied_changes()
     if not IS_CONTROL:
         fill_file_system(table_directory)
-    owner.commit_changes(rewrite)
+    assert owner.send_request("POST", "/v1/transactions", rewrite)[0] == 200
     time.sleep(3)
     # A peer that has measured its capacity since the file system filled refuses this much growth, and keeps no copy.
     assert "--large" not in sys.argv or count_applied_changes() > applied_count, "no peer has a part of the rewrite"

@@ -17,6 +17,7 @@ Got: the restarted observer fetches the update from the third node, and gives we
 
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -54,7 +55,7 @@ def run_attempt() -> str | None:
         time.sleep(1)
         if HAS_UPDATE:
             fleet.drop_packets([owner, lagging], [observer], "meta length > 700")
-            owner.commit_changes([make_upsert("web-1", "web", metadata={"build": os.urandom(450).hex()})])
+            owner.commit_changes([make_upsert("web-1", "web", metadata={"build": secrets.token_urlsafe(675)})])
             wait_until(
                 lambda: lagging.get_rows("app=web")["n0", "web-1"].get("metadata"), 5, "the update reaches one peer"
             )
