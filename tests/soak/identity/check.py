@@ -20,6 +20,11 @@ MEMBERSHIP_FAULTS = ("remove_and_return", "remove_and_replace", "leave_and_retur
 HEALTH_IDS = ("lease", "check-stable", "check-toggled")
 
 
+def may_show_state(row_id, content, is_running):
+    """Return whether `content` can be shown with this state. Only the serial of a delta row has several states."""
+    return not row_id.startswith("delta-") or (bool(content) and content["state"] == "running") == is_running
+
+
 class Checker:
     def __init__(self, record):
         self.record = defaultdict(list, record)
@@ -97,6 +102,7 @@ class Checker:
         for time, is_end, observation in sorted(events, key=lambda event: event[:2]):
             _, end, host, interface, key, serial, version, is_stopped, is_routed = observation
             requests = [request for request in self.requests_by_serial[serial] if request["start"] < end]
+            requests = [it for it in requests if may_show_state(key[1], it["changes"].get(key[1]), not is_stopped)]
             if not is_end:
                 is_written = any(not 400 <= request["status"] < 500 for request in requests)
                 self.verify_rule("shown rows were written", is_written, time, observation)
@@ -279,6 +285,7 @@ class Checker:
             row, writes = rows.get(key), episode.list_final_writes(key)
             is_conflict, boot = list(key) in view["conflicts"], episode.get_live_boot(key[0], episode.end)["boot"]
             sources = [write for write in writes if write.get_serial() == (row and row[2])]
+            sources = [it for it in sources if not row or may_show_state(key[1], it.content, row[4] == "running")]
             details = checkpoint["time"], key, row, "conflict" * is_conflict, writes[-4:]
             self.verify_rule("P1 acknowledged writes", sources, *details)
             is_routed = bool(row and row[5])

@@ -20,7 +20,9 @@ PLAIN_IDS = [f"row-{index}" for index in range(12)]
 # A few rows change all the time, and the last ones about once in several episodes.
 PLAIN_WEIGHTS = [0.5**index for index in range(12)]
 SWAP_IDS = ["swap-0", "swap-1"]
-ROW_IDS = [*PLAIN_IDS, *SWAP_IDS, "canary", "lease", "check-stable", "check-toggled"]
+# These keep their app and address for long enough that their changes travel as deltas.
+DELTA_IDS = [f"delta-{index}" for index in range(6)]
+ROW_IDS = [*PLAIN_IDS, *DELTA_IDS, *SWAP_IDS, "canary", "lease", "check-stable", "check-toggled"]
 LEASE_TTL_S = 4
 CHECK_PORTS = {"check-stable": 9000, "check-toggled": 9001}
 serials = itertools.count(1 << 17)
@@ -50,7 +52,7 @@ class Backend:
 
 def create_content(name, row_id, state="running", suffix="a"):
     """Return a row's content, whose serial is unique in the run and is encoded in its address."""
-    if row_id not in PLAIN_IDS:
+    if row_id not in PLAIN_IDS + DELTA_IDS:
         suffix = "swap" if row_id in SWAP_IDS else "canary" if row_id == "canary" else "health"
     return {"serial": next(serials), "state": state, "app": f"{name}-{suffix}"}
 
@@ -63,6 +65,8 @@ def get_extended_fields(serial):
 def encode_row(row_id, content):
     row = {"id": row_id, "app": content["app"], "state": content["state"], "address": encode_serial(content["serial"])}
     row.update(get_extended_fields(content["serial"]))
+    if "weight" in content:
+        row["weight"] = content["weight"]
     if row_id == "lease":
         row["ttl_seconds"] = LEASE_TTL_S
     if row_id in CHECK_PORTS:
@@ -164,6 +168,19 @@ def write_random_change(host, generator, mode):
         write_rows(host, {row_id: content})
 
 
+def write_delta(host, generator):
+    """Change only the weight or the state of a row. A stopped serial never runs again, so that P6 stays decidable."""
+    row_id = generator.choice(DELTA_IDS)
+    content = host.expected_rows.get(row_id)
+    if not content or (content["state"] != "running" and generator.random() < 0.3):
+        content = create_content(host.name, row_id)
+    elif generator.random() < 0.06:
+        content = {**content, "state": "stopped"}
+    else:
+        content = {**content, "weight": generator.randint(1, 100)}
+    write_rows(host, {row_id: content})
+
+
 def look_up_routes(host, interface, app, table):
     """Return whether the answer is fresh, and each route's [serial, version or None]; or None without an answer."""
     if interface == "http":
@@ -206,6 +223,8 @@ class Clients:
         time.sleep(generator.random() * 0.05)
         if self.may_write.is_set() and self.modes[host.name] != "idle":
             write_random_change(host, generator, self.modes[host.name])
+            if generator.random() < 0.5:
+                write_delta(host, generator)
 
     def run_waiter(self, host, _):
         time.sleep(0.3)

@@ -49,6 +49,11 @@ def wait_for_convergence(cluster):
         raise TimeoutError(f"P8: no convergence within 120 s: {views}")
 
 
+def count_deltas(cluster):
+    lines = b"".join(host.node.send_request("GET", "/metrics")[1] for host in cluster.hosts).splitlines()
+    return sum(int(line.split()[-1]) for line in lines if line.startswith(b"zroute_received_deltas_total"))
+
+
 def repeat_write(write, *arguments):
     wait_until(lambda: write(*arguments), 30, f"{write.__name__} on {arguments[0].name}")
 
@@ -158,7 +163,8 @@ def run_episodes(cluster, options):
         time.sleep(generator.choice([0, 0, 4, 14]))
         clients.may_write.clear()
         view = record_checkpoint(clients, backend)
-        print(f"seed {options.seed}: episode {index} has {len(view['conflicts'])} conflicts")
+        counts = f"{len(view['conflicts'])} conflicts; the running agents have received {count_deltas(cluster)} deltas"
+        print(f"seed {options.seed}: episode {index} has {counts}")
 
 
 parser = argparse.ArgumentParser()
