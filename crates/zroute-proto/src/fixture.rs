@@ -190,8 +190,12 @@ impl Fixture {
 
     /// Adds the member `peer` of the region `far`, which counts as dead and has created [`WRITER`] without rows.
     pub(crate) fn add_peer(&mut self) -> OwnerIndex {
-        let (record, region) = (create_entry("peer", "far", 1).record, self.replicas.add_region("far").unwrap());
-        let index = self.replicas.allocate_owner("peer", region).unwrap();
+        self.add_named_peer("peer")
+    }
+
+    pub(crate) fn add_named_peer(&mut self, node: &str) -> OwnerIndex {
+        let (record, region) = (create_entry(node, "far", 1).record, self.replicas.add_region("far").unwrap());
+        let index = self.replicas.allocate_owner(node, region).unwrap();
         self.replicas.add_owner(&mut self.env, index, region, &record);
         self.detector.add_member(index, Death { as_of: self.env.now, dead_for: Duration::ZERO }, false);
         self.topology.add_region(region, "far");

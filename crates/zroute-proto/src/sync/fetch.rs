@@ -16,6 +16,7 @@ use crate::environment::Environment;
 use crate::identity::dots::DotSet;
 use crate::link::{Direction, Link};
 use crate::network::{Channel, ConnectionId};
+use crate::rate_limiter::Rate;
 use crate::replicas::Confirmation;
 use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{FetchReply, FetchRequest, Message};
@@ -27,6 +28,12 @@ const PASS_INTERVAL_PER_FETCH: Duration = Duration::from_micros(50);
 /// While bulk transactions arrive at most this far apart, missing versions are probably queued behind them.
 const BULK_QUIET_TIME: Duration = millis(200);
 const MAX_BULK_WAIT: Duration = millis(3000);
+/// A fetch costs about 30 times its transaction, and a relay forwards no transaction that it has fetched. So while announced
+/// transactions may be queued, their owners are fetched only at this rate.
+const QUEUED_OWNER_RATE: Rate = Rate { per_second: 16, burst: 32 };
+/// The more owners are missing, the longer their transactions may pause on a busy path.
+const QUIET_TIME_PER_FETCH: Duration = millis(1);
+const MAX_QUEUED_TIME: Duration = millis(20_000);
 const REPLY_TIMEOUT: Duration = millis(20_000);
 const BACKOFF_STEP: Duration = millis(250);
 const MAX_BACKOFF: Duration = millis(2000);
@@ -39,6 +46,14 @@ const MAX_MISSING_RANGES: usize = 16;
 /// Ranges that a fetch remembers. Anti-entropy finds the versions of any others again.
 const MAX_TARGET_RANGES: usize = 256;
 const MAX_MESSAGE_REQUESTS: usize = 512;
+
+/// What one pass over the fetches knows of the bulk class.
+#[derive(Clone, Copy, Debug)]
+struct BulkActivity {
+    /// The arrival of the last flooded item on a bulk channel.
+    last_item_time: Option<Time>,
+    fetch_count: usize,
+}
 
 #[derive(Debug)]
 pub(super) struct Fetch {
@@ -93,6 +108,15 @@ impl Fetch {
 
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         self.attempt_count > 0 && now > self.started_at + MAX_BACKOFF
+    }
+
+    /// Returns whether nothing has been requested yet, and an announced transaction may still be on its way.
+    fn may_be_queued(&self, now: Time, activity: BulkActivity) -> bool {
+        let quiet_since = self.bulk_expected_until.max(activity.last_item_time.unwrap_or_default());
+        (self.attempt_count, self.wait_count) == (0, 0)
+            && self.started_at < self.bulk_expected_until
+            && now < quiet_since + BULK_QUIET_TIME + QUIET_TIME_PER_FETCH * activity.fetch_count as u32
+            && now < self.started_at + MAX_QUEUED_TIME
     }
 
     fn trim_targets(&mut self, seen: &DotSet) {
@@ -284,6 +308,7 @@ impl Synchronizer {
     /// `last_bulk_time` is the arrival of the last flooded item on a bulk channel.
     pub(crate) fn send_fetch_requests(&mut self, cx: &mut Context<'_>, last_bulk_time: Option<Time>) {
         cx.env.timers.charge_run(Timer::Fetch, cx.env.now, PASS_INTERVAL_PER_FETCH * self.fetches.len() as u32);
+        let activity = BulkActivity { last_item_time: last_bulk_time, fetch_count: self.fetches.len() };
         let mut fetches = std::mem::take(&mut self.fetches);
         let mut requests = BTreeMap::<ConnectionId, Vec<FetchRequest>>::new();
         let (mut deadline, mut ended_transfers) = (NEVER, Vec::new());
@@ -300,8 +325,7 @@ impl Synchronizer {
             if source.is_some_and(|connection| get_silence_time(cx, connection) <= cx.env.now) {
                 (fetch.in_flight, fetch.due_at) = (None, cx.env.now);
             }
-            let is_active =
-                fetch.due_at > cx.env.now || self.advance_fetch(cx, index, fetch, last_bulk_time, &mut requests);
+            let is_active = fetch.due_at > cx.env.now || self.advance_fetch(cx, index, fetch, activity, &mut requests);
             if let Some(connection) = fetch.in_flight.filter(|_| is_active && !fetch.is_merging) {
                 deadline = deadline.min(get_silence_time(cx, connection));
                 let stalled_at = self.detect_stall(cx, index, connection, fetch.sent_at);
@@ -337,7 +361,7 @@ impl Synchronizer {
         cx: &mut Context<'_>,
         index: OwnerIndex,
         fetch: &mut Fetch,
-        last_bulk_time: Option<Time>,
+        activity: BulkActivity,
         requests: &mut BTreeMap<ConnectionId, Vec<FetchRequest>>,
     ) -> bool {
         let (now, member) = (cx.env.now, &cx.replicas[index]);
@@ -370,8 +394,13 @@ impl Synchronizer {
             return true;
         }
         let member = &cx.replicas[index];
-        let is_bulk_arriving = last_bulk_time.is_some_and(|time| now < time + BULK_QUIET_TIME);
-        if is_bulk_arriving && is_first_request && !is_needed_for_routing && now < fetch.started_at + MAX_BULK_WAIT {
+        let is_bulk_arriving = activity.last_item_time.is_some_and(|time| now < time + BULK_QUIET_TIME);
+        if is_first_request
+            && !is_needed_for_routing
+            && ((is_bulk_arriving && now < fetch.started_at + MAX_BULK_WAIT)
+                || (fetch.may_be_queued(now, activity)
+                    && self.queued_owner_limiter.admit(now, QUEUED_OWNER_RATE, 1).is_err()))
+        {
             fetch.due_at = now + BULK_QUIET_TIME;
             return true;
         }

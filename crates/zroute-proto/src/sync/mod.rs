@@ -30,6 +30,7 @@ use crate::environment::Environment;
 use crate::identity::dots::DotSet;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
+use crate::rate_limiter::RateLimiter;
 use crate::replicas::{OwnerState, ReplicaEvent, ReplicaStore};
 use crate::state::LifecycleState;
 use crate::timers::{Time, Timer, millis};
@@ -101,6 +102,8 @@ pub(crate) struct Synchronizer {
     sessions: BTreeMap<ConnectionId, Session>,
     /// Owners of which this node lacks known versions.
     fetches: BTreeMap<OwnerIndex, Fetch>,
+    /// Paces the fetches of versions that the bulk class may still deliver.
+    queued_owner_limiter: RateLimiter,
     /// Masked owners for which a request has used a slow link.
     delayed_owners: BTreeSet<OwnerIndex>,
     /// The link for the next round of anti-entropy, if not a random one.

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
@@ -50,6 +51,36 @@ fn fetch_waits_for_its_grace_and_is_repeated_only_after_its_link_fails() {
         sync.handle_link_event(cx, LinkEvent::StoppedWorking(CONNECTION));
         assert_eq!(count_fetch_requests(sync, cx), 1);
     });
+}
+
+#[test]
+fn announced_transactions_of_many_owners_are_fetched_slowly_until_the_bulk_class_is_quiet() {
+    let (mut fixture, mut sync) = (Fixture::new(), Synchronizer::new(0));
+    fixture.add_peer();
+    let owners = Vec::from_iter((0..1000).map(|index| fixture.add_named_peer(&format!("owner-{index}"))));
+    fixture.connect_neighbor("peer", CONNECTION);
+    fixture.publish_links();
+    let Fixture { env, links, topology, detector, replicas } = &mut fixture;
+    let cx = &mut Context { env, state: LifecycleState::Fresh, links, topology, detector, replicas };
+    sync.handle_link_event(cx, LinkEvent::Opened(CONNECTION));
+    for &index in &owners {
+        sync.request_fetch(cx, index, &create_coverage(1), FLOOD_GRACE, Some(CONNECTION));
+        sync.expect_bulk(cx, index, &create_coverage(1), Duration::from_millis(1200));
+    }
+    let (start, mut requested_owners) = (cx.env.now, BTreeSet::new());
+    let mut count_requested_owners_until = |end_ms: u64| {
+        while cx.env.now < start + Duration::from_millis(end_ms) {
+            cx.env.now += Duration::from_millis(100);
+            // An item arrives every 500 ms, for 8 s.
+            let last_item_ms = ((cx.env.now - start).as_millis() as u64 / 500 * 500).min(8000);
+            sync.send_fetch_requests(cx, Some(start + Duration::from_millis(last_item_ms)));
+            requested_owners.extend(owners.iter().copied().filter(|index| sync.is_fetch_in_flight(*index, CONNECTION)));
+        }
+        requested_owners.len()
+    };
+    let early_count = count_requested_owners_until(8000);
+    assert!((32..200).contains(&early_count), "{early_count} owners were requested");
+    assert_eq!(count_requested_owners_until(10_000), owners.len());
 }
 
 #[test]
