@@ -78,3 +78,14 @@ machine, so it cannot show 5 ms, and no policy was adopted.
 | Growing the table while the parts arrive | The next step for new rows: new pages are about a tenth of a receiver's samples |
 | Skipping the renewal of a write without a lease, or the probe of its connection | The first needs the owner's rows, so the protocol thread skips it. The second orders a write before those that its client sends after a close |
 | A compaction's first scan in slices | It is probably the remaining stall |
+
+## Fetches of queued transactions
+
+A run of 3,000 agents had the class rule, but not yet the shared packs. A hub spent 330 ms compressing packs, and the change from all owners was still queued after 3 s. Every node then
+fetched up to 3,000 owners, at about 200 µs each against 6 µs for a live change. A relay forwards no transaction that it has fetched, so its children had to fetch too, and the fleet did not recover.
+
+Owners with an announced transaction are now fetched at 16 a second while that may be queued. Up to 32 missing owners are fetched as early as before. A rule for all fetches was rejected, since
+steady bulk traffic would then stretch a heal of 3,000 owners to over 3 minutes. The rule has not been run on that fleet.
+
+In the same run, one owner's rows reached half of the nodes after 2.7 s. Each spent 66 ms on validation and 130 ms on the apply, and the hypervisor took a third of the hosts' time. So the CPU alone
+needs 1.4 s there, and starts its larger part only after the last byte.
