@@ -215,8 +215,18 @@ impl Fixture {
     }
 
     pub(crate) fn receive_hello(&mut self, node: &str, region: &str, connection: ConnectionId, lacks_members: bool) {
+        self.receive_modified_hello(node, region, connection, |hello| hello.lacks_members = lacks_members);
+    }
+
+    pub(crate) fn receive_modified_hello(
+        &mut self,
+        node: &str,
+        region: &str,
+        connection: ConnectionId,
+        modify: impl FnOnce(&mut Hello<'_>),
+    ) {
         let id = NodeId::from_name(node);
-        let hello = Hello {
+        let mut hello = Hello {
             id,
             region,
             incarnation: 1,
@@ -232,12 +242,13 @@ impl Fixture {
             needs_link: true,
             needs_reply: false,
             needs_redundancy: false,
-            lacks_members,
+            lacks_members: false,
             needs_whole_rows: false,
             lateness: Default::default(),
             baseline: Default::default(),
             padding: Padding { is_requested: false, is_present: true },
         };
+        modify(&mut hello);
         let (peer, confirmed_at) =
             self.links.handle_hello(&mut self.env, self.detector.get_clock(), connection, &hello).unwrap();
         self.links.confirm_adjacency(&mut self.env, connection, peer, confirmed_at);

@@ -80,7 +80,8 @@ impl Timers {
     /// So a single event is handled at once, and a series of them takes a fixed share of a core in a fleet of any size.
     pub(crate) fn charge_run(&mut self, timer: Timer, now: Time, interval: Duration) {
         let (debt_end, earliest_run) = &mut self.budgets[timer as usize];
-        *debt_end = now.max(*debt_end) + interval;
+        // A task can also run without its timer, and no number of such runs may delay the next by more than `interval`.
+        *debt_end = (now.max(*debt_end) + interval).min(now + interval * BURST_RUN_COUNT);
         *earliest_run = debt_end.saturating_sub(interval * (BURST_RUN_COUNT - 1));
         self.deadlines[timer as usize] = self.deadlines[timer as usize].max(*earliest_run);
     }
@@ -128,5 +129,14 @@ mod tests {
             run_times_ms.push(now.as_millis());
         }
         assert_eq!(run_times_ms, [1000, 1000, 1000, 1000, 1000, 1000, 1100, 1200]);
+    }
+
+    /// Each removal of a member updates the topology and the liveness at once, without their timers.
+    #[test]
+    fn unscheduled_runs_delay_a_charged_task_by_one_interval_at_most() {
+        let (mut timers, now) = (Timers::new(), millis(1000));
+        (0..200).for_each(|_| timers.charge_run(Timer::Liveness, now, millis(180)));
+        timers.schedule(Timer::Liveness, now);
+        assert_eq!(timers.get_deadline(Timer::Liveness), now + millis(180));
     }
 }

@@ -80,3 +80,96 @@ impl Topology {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zroute_table::OwnerIndex;
+
+    use super::*;
+    use crate::fixture::{Fixture, create_entry};
+    use crate::network::ConnectionId;
+    use crate::state::LifecycleState;
+    use crate::wire::RecordLink;
+
+    const SURPLUS: ConnectionId = ConnectionId(1);
+
+    fn receive_record(Fixture { env, topology, .. }: &mut Fixture, node: &str, neighbors: &[&str]) {
+        let index = topology.get_index(NodeId::from_name(node)).unwrap();
+        let mut entry = create_entry(node, "home", topology[index].sequence + 1);
+        let create_link =
+            |name: &&str| RecordLink { id: NodeId::from_name(name), rtt_ms: 0, is_working: true, is_selected: false };
+        entry.record.links.extend(neighbors.iter().map(create_link));
+        entry.record.links.sort_by_key(|link| link.id);
+        topology.replace_entry(env, index, entry);
+        topology.update_graph(env);
+    }
+
+    fn receive_peer_hello(fixture: &mut Fixture, needs_link: bool) {
+        let root = fixture.links.get_root();
+        fixture.receive_modified_hello("peer", "home", SURPLUS, |hello| {
+            (hello.root, hello.needs_link) = (root, needs_link)
+        });
+    }
+
+    /// Selects only `other` for `duration`. Returns whether the link to `peer` is still open.
+    fn run_selection(Fixture { env, links, topology, .. }: &mut Fixture, duration: Duration) -> bool {
+        for step in [Duration::ZERO, duration] {
+            env.now += step;
+            let cx = &mut Context { env, state: LifecycleState::Fresh, links };
+            topology.close_unneeded_links(cx, &[NodeId::from_name("other")]);
+        }
+        links.contains(SURPLUS)
+    }
+
+    fn is_peer_listed(fixture: &Fixture) -> bool {
+        fixture.topology.is_link_listed(fixture.env.id, NodeId::from_name("peer"))
+    }
+
+    /// Returns a node that forms a triangle with `other` and `peer`, and has released its link to `peer`.
+    fn create_released_link() -> Fixture {
+        let mut fixture = Fixture::new();
+        let region = fixture.topology[fixture.env.own_index].region;
+        for (index, node, connection) in [(1, "peer", SURPLUS), (2, "other", ConnectionId(2))] {
+            fixture.topology.add_member(OwnerIndex(index), region, create_entry(node, "home", 1).record);
+            fixture.connect_neighbor_in_region(node, "home", connection);
+        }
+        receive_peer_hello(&mut fixture, false);
+        receive_record(&mut fixture, "other", &["local", "peer"]);
+        receive_record(&mut fixture, "peer", &["local", "other"]);
+        run_selection(&mut fixture, Duration::ZERO);
+        fixture.publish_links();
+        assert!(run_selection(&mut fixture, MIN_LINK_AGE) && !is_released(&fixture.links[SURPLUS], fixture.env.now));
+        assert!(run_selection(&mut fixture, RELEASE_DELAY) && is_released(&fixture.links[SURPLUS], fixture.env.now));
+        assert!(is_peer_listed(&fixture));
+        fixture
+    }
+
+    #[test]
+    fn released_link_closes_only_after_both_records_omit_it() {
+        let omit_own: fn(&mut Fixture) =
+            |fixture| assert!(fixture.publish_links().is_some() && !is_peer_listed(fixture));
+        let omit_remote: fn(&mut Fixture) = |fixture| receive_record(fixture, "peer", &["other"]);
+        for [first, second] in [[omit_own, omit_remote], [omit_remote, omit_own]] {
+            let mut fixture = create_released_link();
+            first(&mut fixture);
+            assert!(run_selection(&mut fixture, millis(60_000)), "the link has closed while one record lists it");
+            second(&mut fixture);
+            assert!(!run_selection(&mut fixture, Duration::ZERO), "the link is open although no record lists it");
+            assert!(!fixture.links.get_adjacencies().contains_key(&NodeId::from_name("peer")));
+        }
+    }
+
+    #[test]
+    fn released_link_is_listed_again_if_the_neighbor_needs_it_or_has_no_other_path() {
+        let need_link: fn(&mut Fixture) = |fixture| receive_peer_hello(fixture, true);
+        let lose_path: fn(&mut Fixture) = |fixture| receive_record(fixture, "other", &["local"]);
+        for apply_change in [need_link, lose_path] {
+            let mut fixture = create_released_link();
+            fixture.publish_links();
+            apply_change(&mut fixture);
+            receive_record(&mut fixture, "peer", &["other"]);
+            assert!(run_selection(&mut fixture, Duration::ZERO));
+            assert!(fixture.publish_links().is_some() && is_peer_listed(&fixture));
+        }
+    }
+}

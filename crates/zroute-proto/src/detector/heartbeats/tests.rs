@@ -390,3 +390,57 @@ fn replies_repeat_no_summary_that_has_never_changed() {
     let late_bytes = count_bytes(10);
     assert!(2 * early_bytes < 3 * late_bytes, "replies take {early_bytes} B/s at first, and {late_bytes} B/s later");
 }
+
+/// Runs `round_count` rounds on `link_count` links, each after link 0 has supplied `late_count` overdue heartbeats and
+/// every other link one. Returns the links that each round has sent a request.
+fn list_asked_links(link_count: u64, late_count: usize, round_count: u64) -> Vec<Vec<u64>> {
+    // The last member has no heartbeat, so every round has a request.
+    let first_member = 1 + link_count as usize;
+    let mut node = Line::new(1, first_member + late_count + 1, ON_REQUEST).nodes.remove(0);
+    let run_round = |round: u64| {
+        let now = millis(100_000 + 500 * round);
+        // Each heartbeat is then overdue when the next one arrives.
+        node.table.age_heartbeats(OVERDUE_AGE);
+        for link in 0..link_count {
+            let members =
+                if link == 0 { first_member..first_member + late_count } else { link as usize..link as usize + 1 };
+            let create_age = |member| NamedAge { id: get_info(0, member).id, age: 0, tag: 0, summary: None };
+            let (roster, ages) = (node.table.rosters[0].id, members.map(create_age).collect());
+            let packet = HeartbeatPacket {
+                sent_at_ms: now.as_millis() as u64,
+                echo_ms: Some(now.as_millis() as u64),
+                needs_echo: false,
+                is_continued: false,
+                delay: Default::default(),
+                sections: vec![HeartbeatSection::NamedAges { roster, ages }],
+            };
+            node.handle_packet(now, ConnectionId(link), false, &packet);
+        }
+        let (links, mut asked_links) = ((0..link_count).map(|link| (ConnectionId(link), ON_REQUEST)), Vec::new());
+        node.start_round();
+        node.send_packets(now, Duration::ZERO, links, |connection, bytes| {
+            let Ok(Datagram::Heartbeats(packet)) = Datagram::decode(bytes) else { panic!("invalid packet {bytes:?}") };
+            let is_request = |section: &HeartbeatSection<'_>| {
+                matches!(section, HeartbeatSection::Request { positions, .. } if !positions.is_empty())
+            };
+            asked_links.extend(packet.sections.iter().any(is_request).then_some(connection.0));
+        });
+        asked_links
+    };
+    (0..round_count).map(run_round).collect()
+}
+
+#[test]
+fn every_link_is_asked_while_few_heartbeats_are_late() {
+    assert_eq!(list_asked_links(9, 50, 10), vec![Vec::from_iter(0..9); 10]);
+}
+
+#[test]
+fn best_supplier_and_the_other_links_in_turn_are_asked_while_thousands_of_heartbeats_are_late() {
+    let rounds = list_asked_links(9, 2000, 12);
+    assert!(rounds.iter().all(|links| links.len() == MIN_ASKED_LINK_COUNT && links[0] == 0), "{rounds:?}");
+    // Two of the other eight links are asked in each round. In the first, all count as asked when they were opened.
+    for window in rounds[1..].windows(4) {
+        assert!((1..9).all(|link| window.iter().any(|links| links.contains(&link))), "{rounds:?}");
+    }
+}
