@@ -8,4 +8,4 @@ Since 69dd22a8 a state change keeps its row's address and metadata, as orchestra
 | The final comparison | It compares content instead of generations |
 | Three unit tests: the round trip of addresses, and two of P6 | Adapted to that encoding |
 
-No second reader has reviewed these changes yet.
+[Reviewed](review-speed-work.md).

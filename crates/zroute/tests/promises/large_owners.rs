@@ -3,7 +3,7 @@
 use std::fs;
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use zroute_client::{Change, Check, Row, State, Verdict};
 use zroute_fleet::{Agent, Disk, Fleet, FleetOptions, PortReservation, TableState};
@@ -162,43 +162,28 @@ fn create_largest_transaction() -> Vec<Change> {
     (0..LARGEST_TRANSACTION_ROWS).map(create_change).collect()
 }
 
-/// Returns whether each of `replicas` has got all its `row_count` rows from the parts of one transaction.
-async fn have_applied_parts(replicas: &[Agent], row_count: u64) -> Result<bool> {
+#[tokio::test(flavor = "multi_thread")]
+async fn largest_transactions_of_two_owners_are_received_within_the_memory_bound() -> Result<()> {
+    let fleet = start_fleet(&[("nrt", 5)]).await?;
+    let ([first, second], replicas) = fleet.get_agents().split_first_chunk().unwrap();
+    let commit = async |owner: &Agent, changes: &[Change]| anyhow::Ok(owner.client.commit_transaction(changes).await?);
+    let (changes, row_count) = (create_largest_transaction(), LARGEST_TRANSACTION_ROWS as u64);
+    tokio::try_join!(commit(first, &changes), wait_for_equal_tables(&fleet, replicas, row_count))?;
+    // Rows that arrive by sync would leave the memory for parts untested.
     for replica in replicas {
         for (name, expected) in [("assembled_transactions", 1), ("applied_changes", row_count), ("merged_entries", 0)] {
             let count = get_counter(replica, name).await?;
-            if count != expected as f64 {
-                println!("{} has {count} {name}; expected {expected}", replica.name);
-                return Ok(false);
-            }
+            ensure!(count == expected as f64, "{} has {count} {name}; expected {expected}", replica.name);
         }
     }
-    Ok(true)
-}
 
-/// A starved replica may get the rows by sync, which leaves its memory for parts untested. Only that repeats the setup.
-#[tokio::test(flavor = "multi_thread")]
-async fn largest_transactions_of_two_owners_are_received_within_the_memory_bound() -> Result<()> {
-    const ATTEMPT_COUNT: usize = 3;
-    let commit = async |owner: &Agent, changes: &[Change]| anyhow::Ok(owner.client.commit_transaction(changes).await?);
-    for _ in 0..ATTEMPT_COUNT {
-        let fleet = start_fleet(&[("nrt", 5)]).await?;
-        let ([first, second], replicas) = fleet.get_agents().split_first_chunk().unwrap();
-        let (changes, row_count) = (create_largest_transaction(), LARGEST_TRANSACTION_ROWS as u64);
-        tokio::try_join!(commit(first, &changes), wait_for_equal_tables(&fleet, replicas, row_count))?;
-        if !have_applied_parts(replicas, row_count).await? {
-            continue;
-        }
-
-        let changes = create_largest_transaction();
-        tokio::try_join!(
-            commit(first, &changes),
-            commit(second, &changes),
-            wait_for_equal_tables(&fleet, replicas, 2 * row_count)
-        )?;
-        return Ok(());
-    }
-    bail!("in each of {ATTEMPT_COUNT} fleets, some replica has not applied the parts")
+    let changes = create_largest_transaction();
+    tokio::try_join!(
+        commit(first, &changes),
+        commit(second, &changes),
+        wait_for_equal_tables(&fleet, replicas, 2 * row_count)
+    )?;
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

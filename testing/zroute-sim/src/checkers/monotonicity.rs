@@ -23,7 +23,7 @@ impl SeenRow {
             let is_same_write = row.revision == self.row.revision
                 && revision.writes.len() == 1
                 && !revision.is_monitored
-                && !(row.has_lost_stop && row.is_in_conflict);
+                && !(history.keys[key].was_withdrawn && row.has_lost_stop && row.is_in_conflict);
             is_same_write || !row.is_in_conflict && history.must_precede(key, row.revision, delete)
         };
         row.version < self.row.version

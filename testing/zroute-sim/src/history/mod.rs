@@ -230,8 +230,11 @@ impl OwnerHistory {
 
     /// Returns whether a stop or a delete after `revision` of `key` may have taken effect, and been lost with a disk.
     pub(crate) fn has_lost_stop(&self, key: Key, revision: usize) -> bool {
-        // After a fork, the other history's stop can be concurrent without being later.
-        let may_follow = |index| index > revision || (index < revision && !self.must_precede(key, index, revision));
+        // After a fork, the other history's stop can be concurrent without being later. Without a restore, only a withdrawal shows that.
+        let may_be_earlier = self.has_restore() || self.keys[key].was_withdrawn;
+        let may_follow = |index| {
+            index > revision || (may_be_earlier && index < revision && !self.must_precede(key, index, revision))
+        };
         let mut later = self.keys[key].revisions.iter().enumerate().filter(|(index, _)| may_follow(*index));
         later.any(|(index, later)| !later.is_running() && !later.writes.is_empty() && self.may_be_lost(key, index))
     }

@@ -1,0 +1,54 @@
+# Review of the tests changed since 2f34aeb3
+
+The reviewer wrote none of these changes. The review covers the whole diff, also the test modules inside source files, the checkers and `.ci/`.
+A change is accepted if a redesign has changed the test's outcome or forbidden its setup, and the replacement is as strict.
+
+## Weaker, and made strict again
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `largest_transactions_of_two_owners_are_received_within_the_memory_bound` | The three counters are a valid replacement for `merged_pages == 0`. The three attempts were a rerun until it passes: a fault in half of the runs would have failed one test in eight. The failure behind them was never explained | One attempt, with the three counters |
+| P2, a deleted row that returns | The exemption needed no withdrawal. Beside any clone, every row that a client had stopped and deleted could return as a conflict | It needs a withdrawal of that key on some node |
+| `has_lost_stop` | Only the check of row contents needed a withdrawal. The check of conflicts exempted any stopped row with an earlier, concurrent, lost stop | Without a restore, the wider rule needs a withdrawal of that key |
+
+## Weaker, and left so
+
+| Test | Finding |
+| --- | --- |
+| [The lab's load](lab-load.md), P6 | The change of the load is right, since a new address made each write a stop. But a single route to a stopped row is now noticed for a quarter of the rows, or after a listing. Marking all rows would change the weight with each state, so that no write would change a state alone. The simulator checks every row |
+| The lab's final comparison | It cannot notice the loss of a stop together with the following start, since the content is equal. The hash between nodes still includes versions. A comparison with the acknowledged version would close that |
+| K433, both cases | They are expected failures, and a fix must pass the stronger triggers, so neither is weaker. But no case keeps the former ones: 1% loss with a refusing backup still fails in most runs, and an outage of 3 s passes by only 0.1 s. `--first-syn` pins what was fixed |
+
+## Accepted
+
+| Test | Reason |
+| --- | --- |
+| `nodes_pass_on_the_pages_of_a_large_owner_while_they_load_it` | Checkpoints of large transactions forbid the former setup. The cap only makes the requests overlap the load; without relaying, the counter stays 0 |
+| `missed_rows_cross_into_a_region_about_once_after_a_ten_minute_cut` | Columns shrank the denominator. The factor of 1.5 now applies to the rows without overhead on either side. The bound on datagrams was fitted to the result, but its 70 kB of slack hide no second copy of the rows. The bound of 30 bytes for a row is now over three times the measured value |
+| Unverified rows of a restored run | It is limited to the restore whose period contains the start, and still needs a distrusted disk and a member out of reach |
+| The other exemptions in [bugs.md](bugs.md), and the audit's `may_be_lost` | Narrower |
+| `revert_crosses_no_damaged_…`, `revert_by_actor_ignores_only_…` | Same assertions. The former setup now has no gap, which the tests `start_derives_…` assert |
+| `starved_hubs_delay_no_change_between_other_servers`, `transaction_in_parts_leaves_its_region_…` | Same scenarios. The first has a quarter of its limit, and both former expected failures must pass |
+| `the_timeout_grows_after_a_late_datagram_…` | Deleted with its type |
+| `stalled_uploads_have_a_bounded_budget_…` | It waits for the order that its assertions assume |
+| The two tests in [apply.md](apply.md) | Same assertions. The first still asserts that the record has a template |
+| `link/{backlog,standby_tests,tests}.rs`, `stops/tests.rs`, `replicas/`, `checkpoint.rs`, `record_pacing.rs`, `change_history/tests.rs`, the table's `hosts.rs` | New arguments or names, with the same values |
+| `flood/recent.rs` (unlisted) | 20,000 items instead of 5,000, since the ring holds 16,384 |
+| `link/sender_tests.rs`, `bad_input/`, `wire-4.txt`, the simulator's faulty owner (unlisted) | They decode and generate compact items too. Wire format 4 is unreleased |
+| The logs of the simulator and of `bad_input/fixture.rs` (unlisted) | An append no longer discards a staged compaction, as in the agent |
+| K781 (unlisted) | Its former case is unchanged |
+| `.ci/run`, `.ci/audit`, `.ci/fuzz` | The same tests, seeds, required verdicts and durations in other lanes |
+
+## The damping of link records
+
+**Fixed.** `Timers::charge_run` had no bound on its debt, and two paths run a charged task without its timer. Each removal updates the graph and the liveness at once,
+so 200 removals among 3,000 members postponed the next pass over the members by 35 s, in which a dead server stayed routed. On the small side of a partition, a graph has few links, and its updates
+could charge the liveness twice as fast as that debt drains. The delay is now one interval at most. Both paths were found by reading; only the unit test of the timer reproduces the delay.
+
+No link was found that never closes, or that closes while a record lists it. These limits remain, and none was reproduced:
+
+- A node with `n` links asks each for overdue heartbeats once in up to `(n - 1) / 2` rounds. From 29 links on that exceeds the 6.9 s of a death, so during an overload a hub can count a member as dead that only one neighbor hears.
+  With 115 links, the rotation starts at 18 late heartbeats.
+- In a storm, a record lists a silent link to a live neighbor for up to 5 ms × the number of members, or twice that while the storm lasts. Routed messages can take that link meanwhile.
+- A death, a removal or a new member reaches the stored contacts up to 2 ms × the number of members late.
+- The liveness interval adds to the 14 s in which a hung agent's table becomes stale after a death. It exceeds the remaining second from 16,667 members on.
