@@ -70,6 +70,9 @@ oldest gap moves no later range. A change in the middle of a set still moves ran
 A file was rewritten whenever its changes exceeded its pages, so a load copied and compressed all rows so far at each doubling. A large file is now rewritten only once it exceeds the table,
 and within two minutes only at three times that. The price is disk space, and a start that reads up to three times as much after a high rate of changes.
 
+After each merge the checkpoint scanned the owner for a page, which took 10 to 15% of a node that was catching up among 3,000. A snapshot of up to 512 KiB is now appended as it has arrived,
+if the file has all that it omits. Its gain was not measured.
+
 ## Returning memory
 
 The file never shrank: 54 MiB became 177 after a million inserts and their deletes.

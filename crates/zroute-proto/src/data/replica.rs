@@ -226,8 +226,7 @@ impl Replica {
 
     /// Returns whether all that `snapshot` omits has been seen here, or is a row that was `received` in earlier pages.
     pub(crate) fn has_seen_omitted_entries(&self, snapshot: &Snapshot, received: &DotSet) -> bool {
-        self.covers(&snapshot.held.difference(&snapshot.sent).difference(received))
-            && self.covers(&snapshot.seen.difference(&snapshot.history.described))
+        snapshot.omits_only(self.get_seen(), received)
     }
 
     /// Prepares for the entries of a snapshot or a page. Returns false if it lacks a writer's record.

@@ -38,6 +38,12 @@ impl Snapshot {
         self.sent.iter().zip(ChangeIter(&self.entries))
     }
 
+    /// Returns whether all that it omits is `seen`, or is a row that was `received` in earlier pages.
+    pub(crate) fn omits_only(&self, seen: &DotSet, received: &DotSet) -> bool {
+        seen.is_superset(&self.held.difference(&self.sent).difference(received))
+            && seen.is_superset(&self.seen.difference(&self.history.described))
+    }
+
     /// Returns a copy whose entries count as delivered by earlier pages.
     pub(crate) fn copy_without_entries(&self) -> Self {
         let (sent, entries, checksum) = Default::default();

@@ -195,6 +195,7 @@ impl ReplicaStore {
         }
         env.counters.sliced_merges += u64::from(self.members[index].complete_load());
         env.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
+        self.record_snapshot(env, index, snapshot);
         self.publish_merge(env, index, &new_versions);
         true
     }

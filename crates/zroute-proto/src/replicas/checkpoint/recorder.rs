@@ -1,8 +1,8 @@
 //! What goes into the checkpoint, and when.
 //!
-//! A transaction is appended once it is applied, a large one still compressed. After any other change, and while the buffer is full, the owner is
-//! queued, and a page with its unsaved rows follows. Each file begins with a **rewrite** of all owners beside those records,
-//! at whose end the earlier files are obsolete.
+//! A transaction or a snapshot is appended as it has arrived, once it is applied. After any other change, and while the
+//! buffer is full, the owner is queued, and a page with its unsaved rows follows. Each file begins with a **rewrite** of
+//! all owners beside those records, at whose end the earlier files are obsolete.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use crate::data::label::NodeId;
 use crate::data::page::PageReply;
 use crate::data::replica::Replica;
 use crate::data::rope::Rope;
+use crate::data::snapshot::Snapshot;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::identity::dots::{DotRange, DotSet};
@@ -144,15 +145,27 @@ impl Recorder {
         }
     }
 
+    /// Schedules the write of a frame that has just begun or has become full. It had `previous_bytes`.
+    #[inline]
+    fn schedule_flush(&self, env: &mut Environment, previous_bytes: usize) {
+        if previous_bytes == 0 || (previous_bytes < FRAME_BYTES && self.frame.count_bytes() >= FRAME_BYTES) {
+            env.timers.schedule(Timer::Checkpoint, env.now);
+        }
+    }
+
+    /// Appends `page`, and returns its size.
+    fn push_page(&mut self, mut page: RowPage) -> usize {
+        let entries = std::mem::take(&mut page.snapshot.entries);
+        self.frame.push_record(&Record::Page(Box::new(page)), &entries)
+    }
+
     fn record_transaction(&mut self, env: &mut Environment, member: &OwnerState, dots: DotRange, changes: &[u8]) {
         let buffered_bytes = self.frame.count_bytes();
         if buffered_bytes >= MAX_BUFFERED_BYTES || matches!(self.disk, DiskState::Failed(_)) {
             return self.queue_owner(member);
         }
         self.file.changed_bytes += self.frame.push_record(&Record::from_transaction(member.id, dots), changes);
-        if buffered_bytes == 0 || (buffered_bytes < FRAME_BYTES && self.frame.count_bytes() >= FRAME_BYTES) {
-            env.timers.schedule(Timer::Checkpoint, env.now);
-        }
+        self.schedule_flush(env, buffered_bytes);
         // A replay skips a transaction whose writer it does not know.
         match self.owners.get_mut(member.index).filter(|owner| owner.saved.has_writer(dots.writer)) {
             Some(owner) => owner.saved.insert(dots),
@@ -273,6 +286,12 @@ impl Recorder {
     }
 }
 
+/// Returns the Unix time from which the fleet may have purged an owner that has been dead for `dead_time`.
+fn compute_expiry_ms(env: &Environment, dead_time: Duration) -> u64 {
+    let remaining_ms = env.config.retention.saturating_sub(dead_time).as_millis();
+    env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX))
+}
+
 impl ReplicaStore {
     /// Returns whether the table lacks replicas that the checkpoint may have.
     pub(crate) fn needs_checkpoint(&self) -> bool {
@@ -334,6 +353,48 @@ impl ReplicaStore {
         }
     }
 
+    /// Records a merged `snapshot` as it has arrived, if a replay can apply it. A page would cost a scan of the owner.
+    pub(in crate::replicas) fn record_snapshot(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        snapshot: &Snapshot,
+    ) {
+        let Some(mut recorder) = self.checkpoint.take_if(|_| index != env.own_index) else { return };
+        let (member, buffered_bytes) = (&self.members[index], recorder.frame.count_bytes());
+        let saved = &mut recorder.owners.get_or_insert_default(index).saved;
+        // The pages of one copy must be consecutive, and only a copy learns when a dead owner's rows expire.
+        if recorder.copy.is_none()
+            && member.may_be_alive()
+            && buffered_bytes < MAX_BUFFERED_BYTES
+            && !matches!(recorder.disk, DiskState::Failed(_))
+            && snapshot.count_bytes() <= MAX_PAGE_BYTES
+            && !saved.is_superset(&snapshot.seen)
+            && snapshot.omits_only(saved, &DotSet::default())
+        {
+            saved.insert_all(&snapshot.seen);
+            let expires_at_ms = compute_expiry_ms(env, Duration::ZERO);
+            let page = self.create_page(&member.replica, member.region, expires_at_ms, snapshot.clone());
+            recorder.file.changed_bytes += recorder.push_page(page);
+            recorder.schedule_flush(env, buffered_bytes);
+        }
+        self.checkpoint = Some(recorder);
+    }
+
+    /// Returns the first and last page of a copy.
+    fn create_page(&self, replica: &Replica, region: RegionIndex, expires_at_ms: u64, snapshot: Snapshot) -> RowPage {
+        let table = &self.store.table;
+        RowPage {
+            node: table.get_owner_name(replica.index).into(),
+            region: table.iter_regions().find(|(index, _)| *index == region).map_or("", |(_, name)| name).into(),
+            live_boot_id: replica.history.get_live_boot_id(),
+            expires_at_ms,
+            is_first: true,
+            is_last: true,
+            snapshot,
+        }
+    }
+
     /// Returns when the next owner is to be copied, which any commit can change.
     pub(crate) fn get_checkpoint_slice_time(&self) -> Time {
         self.checkpoint.as_ref().map_or(NEVER, |recorder| recorder.get_slice_time())
@@ -383,9 +444,7 @@ impl ReplicaStore {
                 Some(member) => {
                     // An unverified death starts no retention period.
                     let dead_time = get_dead_time(copy.index).filter(|_| !member.may_be_alive()).unwrap_or_default();
-                    let remaining_ms = env.config.retention.saturating_sub(dead_time).as_millis();
-                    let expires_at_ms =
-                        env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX));
+                    let expires_at_ms = compute_expiry_ms(env, dead_time);
                     row_count += self.copy_page(env, recorder, copy, &member.replica, member.region, expires_at_ms);
                 }
                 None => {
@@ -416,7 +475,7 @@ impl ReplicaStore {
         }
         let (is_first, cause) = (copy.covered.is_empty(), copy.cause);
         let max_bytes = env.config.page_limits.max_page_bytes.min(MAX_PAGE_BYTES);
-        let mut snapshot = match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes) {
+        let snapshot = match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes) {
             PageReply::Page(page) => {
                 page.snapshot.history.records.iter().for_each(|record| saved.insert(record.get_dot()));
                 recorder.copy = Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy });
@@ -427,17 +486,9 @@ impl ReplicaStore {
                 *snapshot
             }
         };
-        let (entries, row_count) = (std::mem::take(&mut snapshot.entries), snapshot.sent.count_dots() as usize);
-        let page = RowPage {
-            node: table.get_owner_name(replica.index).into(),
-            region: table.iter_regions().find(|(index, _)| *index == region).map_or("", |(_, name)| name).into(),
-            live_boot_id: replica.history.get_live_boot_id(),
-            expires_at_ms,
-            is_first,
-            is_last: recorder.copy.is_none(),
-            snapshot,
-        };
-        let byte_count = recorder.frame.push_record(&Record::Page(Box::new(page)), &entries);
+        let row_count = snapshot.sent.count_dots() as usize;
+        let page = self.create_page(replica, region, expires_at_ms, snapshot);
+        let byte_count = recorder.push_page(RowPage { is_first, is_last: recorder.copy.is_none(), ..page });
         match cause {
             CopyCause::Change => recorder.file.changed_bytes += byte_count,
             CopyCause::Rewrite => recorder.file.rewritten_bytes += byte_count,
@@ -474,7 +525,37 @@ impl ReplicaStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::Fixture;
+    use crate::checkpoint::read_frames;
+    use crate::fixture::{Fixture, START, create_transaction};
+    use crate::state::Class;
+
+    #[test]
+    fn merged_snapshots_are_saved_without_a_copy_of_their_owner() {
+        let [mut source, mut receiver, mut restored] = [(); 3].map(|()| Fixture::new());
+        receiver.replicas.start_checkpoint(&mut receiver.env, std::iter::empty(), true);
+        let [index, _] = [&mut source, &mut receiver].map(Fixture::add_peer);
+        let Fixture { env, replicas, .. } = &mut receiver;
+        replicas.mark_alive(env, index, START);
+        replicas.advance_checkpoint(env, |_| None);
+        for offset in 0..3 {
+            source.replicas.queue_transaction(&mut source.env, index, create_transaction(offset), Class::Live);
+            while source.replicas.apply_next_live(&mut source.env) {}
+            let (replica, seen) = (&source.replicas[index].replica, replicas[index].replica.get_seen());
+            let snapshot = replica.build_snapshot(source.replicas.get_store(), seen);
+            assert!(replicas.merge_valid_snapshot(env, index, &snapshot));
+            assert_eq!(replicas.get_checkpoint_slice_time(), NEVER);
+        }
+        let last_write = replicas.finish_checkpoint(env);
+        let get_write = |event| if let Event::WriteCheckpoint(write) = event { Some(write) } else { None };
+        let file = Vec::from_iter(
+            env.events.drain(..).filter_map(get_write).chain(last_write).flat_map(|write| write.encode()),
+        );
+        restored.replicas.start_checkpoint(&mut restored.env, read_frames([&file[..]].into_iter()), true);
+        let (replica, expected) =
+            (&restored.replicas.detached.by_owner[&replicas[index].id].replica, &replicas[index].replica);
+        assert_eq!((replica.get_seen(), replica.digest), (expected.get_seen(), expected.digest));
+        assert_ne!(replica.digest, 0);
+    }
 
     #[test]
     fn large_file_is_rewritten_only_once_it_exceeds_the_table() {
