@@ -55,6 +55,20 @@ vectors, in 25 to 45 instructions instead of 5 for each byte.
 
 The history now adds 3.6 to 3.8% (`compare-history`).
 
+Three alternating runs on an idle machine of the same kind follow, in µs for each change. The later commit also has other work, such as compact items, which the benchmark
+does not send and the leaves do receive. The leaves are two readers of `zroute-stress --regions iad:5,fra:1 --skew 0` with 400,000 rows of three owners.
+
+| | `3a5fddba` | With this entry |
+| --- | --- | --- |
+| Benchmark, 36 in a turn: rewrites; states; new ids | 3.8 to 3.9; 4.2 to 5.3; 4.1 to 5.1 | 2.0 to 2.2; 2.0 to 2.2; 2.1 to 2.5 |
+| 360 in a turn | 3.8 to 4.3; 4.2 to 4.7; 4.5 to 5.8 | 2.3 to 2.6; 2.6 to 2.7; 2.4 to 3.0 |
+| A row of a load; of one owner's bulk write; of all owners' | 0.95 to 1.05; 0.60 to 0.66; 0.87 to 0.98 | 0.58 to 0.62; 0.52 to 0.53; 0.58 to 0.63 |
+| A leaf's `protocol` thread at 20,000 a second: states; new ids | 6.1 to 12.1; 5.7 to 7.5 | 4.0 to 4.2; 4.1 to 4.4 |
+| Its `checkpoint` thread | 0.4 to 1.6 | 0.25 to 0.4 |
+| `protocol` at 2,000 a second, from 7 s after the load, % of a core | 10 to 18, while the checkpoint copies it | 1.8 to 2.0; 2.5 to 2.8 |
+
+**A leaf misses the target of 2 µs by a factor of two.** It also decrypts and restores items, and wakes 240 times a second, each time with cold code.
+
 **Gaps.** The missing dots of an owner are listed once for each commit, not for each transaction. The highest version takes a search for each writer, and filling the
 oldest gap moves no later range. A change in the middle of a set still moves ranges, at most 512 KiB.
 
