@@ -185,6 +185,8 @@ class Checker:
             writes = episode.list_visible_writes((name, "swap-0"), start, end)
             needs_route = is_owner_routed and all(write.boot == boot["boot"] for write in writes[1:] or writes)
             needs_route &= writes[0].kind == "transaction" and writes[0].boot == boot["boot"]
+            # A leave deletes both rows.
+            needs_route &= all(write.content for write in writes)
             self.verify_rule("transactions are atomic", needs_route <= len(routes) <= 1, start, read)
 
     def must_be_routed(self, episode, read, row_id, writes, boot):
