@@ -17,7 +17,7 @@ use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
     ADOPTED_KIND, COMPACT_KIND, Datagram, Differences, Hello, MAX_NOTICE_BYTES, Message, Notice, OwnerHead, PACK_KIND,
-    Payload, Phase, Routed, decode_item_origin, split_items, unpack_items,
+    PART_KIND, Payload, Phase, Routed, decode_item_origin, split_items, unpack_items,
 };
 
 use crate::writer::RecoveryScope;
@@ -170,6 +170,10 @@ impl Node {
             return self.handle_item(connection, item, channel);
         }
         let item = item.slice(1..);
+        // As with offers, the catch-up of a start fetches the same rows.
+        if item.first() == Some(&PART_KIND) && self.get_state().get_phase() != Phase::Ready {
+            return;
+        }
         self.handle_item(connection, &item, channel);
         self.with_flooder(|flooder, cx| flooder.adopt_item(cx, &item, class, connection));
     }
