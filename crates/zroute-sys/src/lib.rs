@@ -19,7 +19,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
 
 pub use self::scheduler::prioritize_thread;
-pub use self::threads::{map_ahead, map_ranges};
+pub use self::threads::{map_ahead, map_ranges, visit_items};
 pub use self::vm_generation::VmGeneration;
 
 const WORD_BYTES: usize = size_of::<u64>();

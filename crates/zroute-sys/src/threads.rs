@@ -26,16 +26,32 @@ pub fn map_ahead<'scope, T: Send + 'scope, R: Send + 'scope>(
     })
 }
 
+fn count_threads(row_count: usize) -> usize {
+    match (row_count / MIN_THREAD_ROWS).min(MAX_THREAD_COUNT) {
+        ..2 => 1,
+        count => thread::available_parallelism().map_or(1, |core_count| count.min(core_count.get())),
+    }
+}
+
+/// Visits `items`, which stand for `row_count` rows in all, in parallel if that is worth it.
+pub fn visit_items<T: Send>(items: &mut [T], row_count: usize, visit_item: impl Fn(&mut T) + Sync) {
+    let part_length = items.len().div_ceil(count_threads(row_count)).max(1);
+    let visit_part = |part: &mut [T]| part.iter_mut().for_each(&visit_item);
+    thread::scope(|scope| {
+        let mut parts = items.chunks_mut(part_length);
+        let own_part = parts.next();
+        parts.for_each(|part| drop(scope.spawn(|| visit_part(part))));
+        own_part.into_iter().for_each(visit_part);
+    });
+}
+
 /// Maps consecutive parts of `0..length`, which stand for `row_count` rows in all, in parallel if that is worth it.
 pub fn map_ranges<R: Send>(
     length: usize,
     row_count: usize,
     map_range: impl Fn(std::ops::Range<usize>) -> R + Sync,
 ) -> Vec<R> {
-    let thread_count = match (row_count / MIN_THREAD_ROWS).min(MAX_THREAD_COUNT) {
-        ..2 => 1,
-        count => thread::available_parallelism().map_or(1, |core_count| count.min(core_count.get())),
-    };
+    let thread_count = count_threads(row_count);
     if thread_count == 1 {
         return vec![map_range(0..length)];
     }
@@ -49,9 +65,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ranges_cover_each_index_once_and_in_order() {
+    fn each_index_is_covered_once() {
         for (length, row_count) in [(0, 1 << 20), (5, 0), (5, 1 << 20), (1001, 1 << 20)] {
             assert_eq!(map_ranges(length, row_count, Vec::from_iter).concat(), Vec::from_iter(0..length));
+            let mut visit_counts = vec![0; length];
+            visit_items(&mut visit_counts, row_count, |count| *count += 1);
+            assert_eq!(visit_counts, vec![1; length]);
         }
     }
 }

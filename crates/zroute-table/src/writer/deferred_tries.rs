@@ -4,19 +4,24 @@
 
 use std::collections::HashMap;
 
+use zroute_sys::visit_items;
+
 use super::{
     Writer,
-    rows::{AppRun, prefetch_rows_at},
+    heap::Heap,
+    rows::{AppRun, have_same_app, prefetch_rows_at},
     trie::{Toggle, normalize_toggles},
 };
 use crate::{CapacityError, OwnerIndex};
 
 /// With 10 million rows, a partition is sorted within a core's cache.
 const PARTITION_COUNT: usize = 256;
-/// A step ends with the partition in which it has reached this many rows.
-const STEP_ROWS: usize = 16_384;
-/// The rows whose space is reserved and whose cache misses are overlapped. A batch is extended to the end of its last app.
+/// A step ends with the partition in which it has reached this many rows. It is enough for several threads.
+const STEP_ROWS: usize = 120_000;
+/// The rows whose space is reserved at once. A batch is extended to the end of its last app.
 const BATCH_ROWS: usize = 256;
+/// The apps whose cache misses are overlapped.
+const BATCH_APPS: usize = 16;
 
 /// The deferred changes to some apps.
 struct Partition {
@@ -28,8 +33,8 @@ struct Partition {
 }
 
 impl Partition {
-    /// Leaves only insertions, in ascending order.
-    fn normalize(&mut self) {
+    /// Leaves only insertions, in ascending order, and compares their apps. That is half of the work, and changes no table.
+    fn prepare_insertions(&mut self, heap: &Heap) {
         let get_identity = |toggle: &Toggle| (toggle.app_hash, toggle.key.0, toggle.entry.0);
         let mut removal_counts = HashMap::<_, u32>::new();
         std::mem::take(&mut self.removals)
@@ -42,6 +47,23 @@ impl Partition {
             });
         }
         normalize_toggles(&mut self.insertions);
+        let groups = self.insertions.chunk_by_mut(|left, right| left.app_hash == right.app_hash);
+        let mut groups = Vec::from_iter(groups.filter(|group| group.len() > 1));
+        let mut offsets = Vec::new();
+        for batch in groups.chunks_mut(BATCH_APPS) {
+            offsets.clear();
+            offsets.extend(
+                batch.iter().flat_map(|group| group.iter().take(BATCH_ROWS)).map(|toggle| toggle.entry.get_offset()),
+            );
+            prefetch_rows_at(heap, offsets.iter().copied());
+            for group in batch {
+                let first_offset = group[0].entry.get_offset();
+                let is_one_app =
+                    group[1..].iter().all(|toggle| have_same_app(heap, first_offset, toggle.entry.get_offset()));
+                let app_run = if is_one_app { AppRun::COMPARED } else { AppRun::default() };
+                group.iter_mut().for_each(|toggle| toggle.app_run = app_run);
+            }
+        }
     }
 }
 
@@ -89,15 +111,19 @@ impl Writer {
         self.deferred_tries.is_some()
     }
 
-    /// Commits, and builds the tries of about 20,000 deferred rows. Returns whether all are built. After an error, it
+    /// Commits, and builds the tries of about 120,000 deferred rows. Returns whether all are built. After an error, it
     /// succeeds once enough deferred rows have been deleted. It may use up an earlier [`Self::reserve`].
     pub fn build_deferred_tries(&mut self) -> Result<bool, CapacityError> {
         self.commit();
         let Some(mut deferred) = self.deferred_tries.take() else { return Ok(true) };
-        let mut row_count = 0;
+        let (mut start, mut row_count) = (deferred.partitions.len(), 0);
+        while start > 0 && row_count < STEP_ROWS {
+            start -= 1;
+            row_count += deferred.partitions[start].insertions.len();
+        }
+        visit_items(&mut deferred.partitions[start..], row_count, |partition| partition.prepare_insertions(&self.heap));
         let result = self.change_answers(|writer| {
-            while let Some(partition) = deferred.partitions.last_mut().filter(|_| row_count < STEP_ROWS) {
-                row_count += partition.insertions.len();
+            while let Some(partition) = deferred.partitions[start..].last_mut() {
                 writer.build_partition(partition)?;
                 deferred.partitions.pop();
             }
@@ -108,7 +134,6 @@ impl Writer {
     }
 
     fn build_partition(&mut self, partition: &mut Partition) -> Result<(), CapacityError> {
-        partition.normalize();
         // The apps arrive in the order of their hashes, so they would overflow the buckets of a directory that is too small.
         let app_count = partition.insertions.chunk_by(|left, right| left.app_hash == right.app_hash).count();
         if !self.directory.has_room(app_count) {
@@ -122,19 +147,11 @@ impl Writer {
             let start = toggles.partition_point(|toggle| toggle.app_hash < first_hash);
             let batch = &mut toggles[start..];
             self.reserve_words(0, 0, batch.len(), 0)?;
-            self.prefetch_app_names(&batch[..batch.len().min(2 * BATCH_ROWS)]);
             self.apply_toggles(batch);
             self.heap.finish_update();
             toggles.truncate(start);
             partition.hash_end = first_hash.into();
         }
         Ok(())
-    }
-
-    /// Loads what tells whether the rows with one hash have one app.
-    fn prefetch_app_names(&self, toggles: &[Toggle]) {
-        let apps = toggles.chunk_by(|left, right| left.app_hash == right.app_hash).filter(|app| app.len() > 1);
-        let offsets = Vec::from_iter(apps.flatten().map(|toggle| toggle.entry.get_offset()));
-        prefetch_rows_at(&self.heap, offsets.iter().copied());
     }
 }

@@ -73,8 +73,8 @@ fn changes_between_two_steps_reach_built_and_deferred_tries() {
             writer.defer_tries(owners[0]);
         }
         write_rows(&mut writer, owners[0], 1000, APP_COUNT);
-        write_rows(&mut writer, owners[1], 30_000, APP_COUNT);
-        assert_eq!(reader.lookup("application-0", 100).unwrap().len(), if is_deferred { 1 } else { 11 });
+        write_rows(&mut writer, owners[1], 150_000, APP_COUNT);
+        assert_eq!(reader.lookup("application-0", 1000).unwrap().len(), if is_deferred { 1 } else { 51 });
         assert_eq!(writer.build_deferred_tries().unwrap(), !is_deferred);
         write_rows(&mut writer, owners[1], 20_000, APP_COUNT - 1);
         write_rows(&mut writer, owners[2], 5000, APP_COUNT);
@@ -105,11 +105,23 @@ fn tries_that_do_not_fit_are_built_once_rows_are_deleted() {
 fn table_that_is_validated_on_several_threads_keeps_its_answers() {
     const APP_COUNT: usize = 5000;
     let (mut writer, _, owners) = create_anonymous_table(3, 2);
-    writer.defer_tries(owners[0]);
     owners.iter().for_each(|&owner| write_rows(&mut writer, owner, 20_000, APP_COUNT));
-    writer.build_deferred_tries().unwrap();
     (0..1000).for_each(|id| writer.delete_row(owners[0], &id.to_string()));
     let writer = Writer::reopen_anonymous(writer).unwrap();
     assert_eq!((writer.get_total_row_count(), writer.count_routable_rows()), (60_000, 60_000));
     assert!(list_answers(&writer, APP_COUNT).iter().all(|answers| answers.len() == 2 * 12));
+}
+
+/// Among this many apps, about ten pairs have one 32-bit hash.
+#[test]
+fn apps_with_one_hash_get_separate_tries() {
+    const APP_COUNT: usize = 300_000;
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    writer.defer_tries(owners[0]);
+    write_rows(&mut writer, owners[1], APP_COUNT, APP_COUNT);
+    while !writer.build_deferred_tries().unwrap() {}
+    for index in 0..APP_COUNT {
+        let route = reader.pick(&format!("application-{index}"), 0).or_else(LookupError::into_last_known).unwrap();
+        assert_eq!(route.unwrap().id(), index.to_string());
+    }
 }

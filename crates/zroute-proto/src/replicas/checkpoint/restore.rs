@@ -138,11 +138,16 @@ impl ReplicaStore {
         let received = pages.iter().fold(DotSet::default(), |received, page| received.union(&page.sent));
         (replica.has_seen_omitted_entries(last, &received) && !replica.covers(&last.seen)).then_some(())?;
         let iter_entries = || pages.iter().flat_map(Snapshot::iter_entries).filter(|(dot, _)| last.held.contains(*dot));
-        let unseen = iter_entries().filter(|(dot, _)| !replica.get_seen().contains(*dot));
-        let added = Usage::sum_upserts(unseen.map(|(_, change)| change));
-        let row_count = added.row_count + replica.siblings.count_entries();
-        let (index, byte_count) = (replica.index, added.byte_count + replica.siblings.count_bytes());
-        self.reserve_restored_rows(env, Usage { row_count, byte_count })?;
+        let sibling_usage =
+            Usage { row_count: replica.siblings.count_entries(), byte_count: replica.siblings.count_bytes() };
+        let (index, seen) = (replica.index, replica.get_seen().clone());
+        // The upper bound needs no decoding, and is close for a first merge.
+        let byte_count = pages.iter().map(|page| page.entries.len()).sum();
+        let upper_bound = Usage { row_count: received.count_dots() as usize, byte_count };
+        self.reserve_restored_rows(env, upper_bound + sibling_usage).or_else(|| {
+            let unseen = iter_entries().filter(|(dot, _)| !seen.contains(*dot));
+            self.reserve_restored_rows(env, Usage::sum_upserts(unseen.map(|(_, change)| change)) + sibling_usage)
+        })?;
         let replica = &mut self.detached.by_owner.get_mut(&last.owner)?.replica;
         replica.prepare_entries(last).then_some(())?;
         // New rows get their standings as they are stored.

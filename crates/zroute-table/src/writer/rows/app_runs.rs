@@ -12,6 +12,9 @@ use crate::{
 pub(in crate::writer) struct AppRun(u16);
 
 impl AppRun {
+    /// For all toggles with one hash, once their apps have been compared.
+    pub(in crate::writer) const COMPARED: Self = Self(1);
+
     #[inline]
     pub(in crate::writer) fn proves_same_app(self, other: Self) -> bool {
         self.0 == other.0 && self.0 != 0
