@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zroute_table::MAX_OWNERS;
 
-use super::{Context, Synchronizer};
+use super::{Context, Session, Synchronizer};
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageReply, PageRequest};
 use crate::data::snapshot::Snapshot;
@@ -21,8 +21,8 @@ use crate::wire::{FetchReply, FetchRequest, Message, Payload};
 
 /// Work for one message, in bytes of entries. It bounds the time that either end spends on it.
 const MESSAGE_WORK_BYTES: usize = 96 << 10;
-/// For an owner that takes several pages in any case. A round trip in a region costs little, and the copies of such a page
-/// stay in the cache and need no new memory.
+/// For an owner that takes several pages in any case, while other replies keep a link within the region busy. The copies
+/// of such a page stay in the cache and need no new memory.
 const MAX_REGION_PAGE_BYTES: usize = 192 << 10;
 /// Work that a row counts as when it is only scanned, and that any reply counts as.
 const SCANNED_ROW_BYTES: usize = 8;
@@ -175,9 +175,11 @@ impl Synchronizer {
             })
         } else {
             find_cached_page().unwrap_or_else(|| {
-                let is_near = cx.links.get(connection).is_some_and(Link::is_in_region);
-                let built_bytes =
-                    if is_near && replica.row_bytes > MAX_PAGE_BYTES { MAX_REGION_PAGE_BYTES } else { usize::MAX };
+                let is_busy = |session: &Session| session.outstanding_reply_bytes >= REPLY_WINDOW_BYTES / 4;
+                let is_small = replica.row_bytes > MAX_PAGE_BYTES
+                    && cx.links.get(connection).is_some_and(Link::is_in_region)
+                    && self.sessions.get(&connection).is_some_and(is_busy);
+                let built_bytes = if is_small { MAX_REGION_PAGE_BYTES } else { usize::MAX };
                 match self.build_and_cache_page(cx, member, seen, &skipped, [max_bytes, built_bytes]) {
                     Some(PageReply::Page(page)) => FetchReply::Page(page),
                     Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
