@@ -34,7 +34,42 @@ a writer that tolerates unchecked tries, and is no longer needed for the target.
 
 **A table image was not built.** It is five times the bytes, and holds the sender's owner indexes, seed, standings and withdrawals. The receiver would have to validate it like a restart, and rewrite it.
 
+## Results
+
+```sh
+zroute-stress --agent target/release/zroute --regions iad:11 --readers iad-1 --rows 2500000 --apps 500000 sleep:8 reboot:iad-1 restart:iad-1 join:iad-1
+```
+
+| Three alternating runs on 32 virtual EPYC cores, 2.5 million rows | `2f34aeb3` | After |
+| --- | --- | --- |
+| Restart, s | 3.2, 2.9, 2.5 | 0.72, 0.65, 0.61 |
+| Reboot, s | 11.4, 12.8, 10.1 | 3.3, 3.3, 2.6 |
+| Rows that the checkpoint had by then, millions | 0.25 | 1.75 to 2 |
+| Join, s | 17.9, 14.9, 11.0 | 4.3, 4.4, 3.6 |
+| Its `protocol` thread, µs a row | 2.6, 2.5, 2.1 | 1.5, 1.4, 1.2 |
+| Reading a checkpoint of 400,000 rows of 3,000 owners on one core, ms | 491, 544, 533 | 565, 492, 394 |
+
+"After" includes the other work on the table's writer and the checkpoint since that commit. The changes above were not timed separately on an idle host. In these runs, every page of a large owner was small within a region; the rule below came later.
+**The last row is no gain,** and its second column even omits most of the tries.
+
+| 5 million rows, 22 agents | Two runs before the parallel sort | One after it, with 112 s of stolen CPU time | Target |
+| --- | --- | --- | --- |
+| Restart, s | 1.17, 1.12 | 1.28 | 2: met |
+| Reboot, s | 6.6, 5.0, with 65% and 95% of the rows on disk | 6.0 | 5: **missed** |
+| Join, s | 7.5, 6.1 | 10.3, 9.0 | 5: **missed** |
+| Join of a region's only server, s | 14.8, 15.1 | Not finished within the run's limit | 2.1: **missed** |
+
+**A join or reboot is bound by one thread,** which is busy for 85% of the time at 1.05 to 1.5 µs a row. On a busy host a join's profile was about 35% storing rows, 20% decompressing and validating, 15% new pages, and 13% tries.
+The next steps are decoding replies on other threads, and allocating huge pages directly instead of collapsing small ones. The sender takes about 0.8 µs a row.
+
+**Across regions** the rate rose from 200,000 to 530,000 rows/s in 8 s, and stayed there. That fits the sync channel's start at 4.5 MB/s with a growth of at most 29% a second at 200 ms, and then the window of 12 MiB for each round trip.
+Neither was changed: the first protects live traffic, and a window of 28 MiB was not measured.
+
+**Picks are unchanged:** a median of 672 ns on that host, against a target of 300. Two or three dependent cache misses (bucket, list, record) are most of it by estimate, so only a copy of the route in the directory's line can meet it.
+Earlier readers would need today's directory beside that, and each change would write both. It was not built.
+
 ## What failed
 
+- Pages of 192 KiB for every fetch within a region avoid page faults at both ends, but a starved holder then needs ten times the round trips, which a simulator test showed. They are now used only while 1 MiB of other replies is outstanding.
 - I first kept the scan for each page, and only stopped decoding the rows outside it. I expected 8 ns a row. It took 50 ns on a busy host, and was 59% of an agent's profile.
 - Batching the restart's cache misses, without threads, reduced its CPU time only from 7.8 to 5.6 s on that host, which was about 2.5 times slower than an idle one.
