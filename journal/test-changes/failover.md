@@ -6,3 +6,4 @@
 | `transaction_in_parts_leaves_its_region_in_two_seconds_while_both_hubs_are_paused` | It must pass, with the same scenario and limit | Fixed |
 | `the_timeout_grows_after_a_late_datagram_and_returns_to_its_base` | Deleted. `link/lateness.rs` has the tests of the new timeouts | A parent's own gaps no longer extend its timeout |
 | The tests of `link/backlog.rs` and `link/standby_tests.rs`; `wire-4.txt` | New arguments and fields, with the same assertions | Hellos report lateness instead of a load class |
+| `stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die` | It must pass, with the same scenario and limit | Fixed (K356) |

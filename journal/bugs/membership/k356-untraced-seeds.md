@@ -52,5 +52,5 @@ The other 13 seeds, 770009401 and 770019838 were not traced. They concern recove
 They have no expected-failure test, since the protocol has changed their histories and no later seed has shown them.
 
 Scripts of their schedules settled them. Three faulty owners on one path, and the death of all uplinks, delay no stop beyond 2 s: standby links now carry it.
-If the owner's standby providers die too, it waits 1.5 s for the silence of its links, and the stop takes over 2 s. That remains as K356, and
-`stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die` is expected to fail.
+If the owner's standby providers die too, the stop took over 2 s. No timer chose the next provider when one fell silent, and a pending dial held back the next for 7 s.
+With both fixed, `stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die` passes.

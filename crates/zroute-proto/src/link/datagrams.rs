@@ -375,6 +375,7 @@ impl LinkSet {
         }
         if env.timers.take_due(Timer::Standby, env.now) {
             env.timers.schedule(Timer::Standby, self.standby.advance(env.now, &self.lateness, network));
+            env.timers.schedule(Timer::Links, self.standby.get_next_failure_time(env.now, self.lateness.get_slack()));
         }
         network.flush();
     }

@@ -48,6 +48,8 @@ const SUBSCRIPTION_TIMEOUT: Duration = millis(600);
 const SUBSCRIPTION_OVERLAP: Duration = millis(500);
 /// A reply is late this long after the round-trip time.
 const REPLY_MARGIN: Duration = millis(70);
+/// A dial without a reply holds back the next one for this long.
+const DIAL_WAIT: Duration = millis(300);
 const FLUSH_INTERVAL: Duration = millis(5);
 /// After a link has closed without a reply, the next dial waits. The delay doubles between these bounds.
 const MIN_DIAL_BACKOFF: Duration = millis(100);
@@ -115,6 +117,7 @@ impl StandbyLink {
     fn get_failure_time(&self, slack: Duration) -> Time {
         match &self.provider {
             _ if self.lateness.is_reported_late(slack) => Time::ZERO,
+            Some(Provider { rtt: None, .. }) => self.last_heard_at + DIAL_WAIT + slack,
             Some(provider) if provider.replay_from.is_some() => provider.get_silence_time(slack),
             _ => NEVER,
         }
@@ -172,6 +175,13 @@ impl StandbyLinks {
     /// Returns whether this node has subscribed to a provider that is on time.
     pub(super) fn is_supplying(&self, now: Time, slack: Duration) -> bool {
         self.links.values().any(|link| link.is_subscribed_here() && now < link.get_failure_time(slack))
+    }
+
+    /// Returns when the next provider falls silent during a gap, so that the node turns to another.
+    pub(super) fn get_next_failure_time(&self, now: Time, slack: Duration) -> Time {
+        let failure_times =
+            self.links.values().filter(|_| now < self.needed_until).map(|link| link.get_failure_time(slack));
+        failure_times.filter(|time| *time > now).min().unwrap_or(NEVER)
     }
 
     pub(crate) fn contains(&self, connection: ConnectionId) -> bool {
@@ -384,8 +394,7 @@ impl StandbyLinks {
                 send(&Datagram::StandbyHello(hello).encode());
             }
             if let Some(provider) = link.provider.as_ref().filter(|provider| provider.replay_from.is_some()) {
-                let late_at = Some(provider.get_silence_time(slack)).filter(|time| *time > now);
-                deadline = deadline.min(provider.hello_due_at).min(late_at.unwrap_or(NEVER));
+                deadline = deadline.min(provider.hello_due_at);
             }
             is_active |= link.is_subscribed_here() || link.subscribed_until > now;
             deadline = deadline.min(link.sender.get_deadline()).min(link.receiver.get_deadline());
@@ -438,6 +447,10 @@ impl LinkSet {
             if !self.standby.accept(env.now, connection) {
                 return self.closing.push(connection);
             }
+        }
+        if env.now < self.standby.needed_until && self.standby.get_provider(connection).is_none() {
+            // A replacement takes the subscription with its first reply.
+            env.timers.schedule(Timer::Links, env.now);
         }
         if let Some(Replay { connection, from }) = self.standby.handle_hello(env.now, connection, hello) {
             self.link_events.push_back(LinkEvent::Subscribed { connection, replay_window: env.now - from });

@@ -271,11 +271,9 @@ fn stop_arrives_in_time_although_all_uplinks_of_its_owner_die() -> TestResult {
     stop_after_deaths_of_neighbors(|host| *host < 12)
 }
 
-/// K356: the owner has no link until it has found the previous ones silent.
 #[test]
-#[should_panic(expected = "the condition does not hold after 2s")]
-fn stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die() {
-    stop_after_deaths_of_neighbors(|_| true).unwrap();
+fn stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die() -> TestResult {
+    stop_after_deaths_of_neighbors(|_| true)
 }
 
 #[test]
