@@ -99,6 +99,10 @@ impl Timers {
         self.deadlines[timer as usize]
     }
 
+    pub(crate) fn get_last_run_time(&self, timer: Timer) -> Time {
+        self.last_runs[timer as usize]
+    }
+
     pub(crate) fn get_next_deadline(&self) -> Time {
         self.deadlines.iter().copied().min().unwrap_or(NEVER)
     }

@@ -5,10 +5,9 @@
 //!
 //! Reading a packet has a cost too. So a node that discards even stops is overrun, and its neighbors then send it no transactions.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use super::congestion::RECOVERY_TIME;
-use super::lateness::MAX_LATENESS;
 use crate::durations::{FLOOD_GRACE, PROBE_TIMEOUT};
 use crate::timers::{Time, millis};
 
@@ -18,9 +17,11 @@ const BACKLOG_DATAGRAM_COUNT: usize = 64;
 const OVERLOAD_TIME: Duration = PROBE_TIMEOUT.saturating_mul(2);
 /// Stops and notices are processed up to this delay, which a heartbeat can meet on each hop.
 const MAX_URGENT_DELAY: Duration = millis(1000);
-/// An overrun outlasts its backlog by the first time, and by up to the second while the node keeps being late.
-const MIN_OVERRUN_TIME: Duration = RECOVERY_TIME;
-const MAX_OVERRUN_TIME: Duration = millis(20_000);
+/// An overrun outlasts its backlog by the time that draining that has taken, up to this. Sync costs far more than the live
+/// items that it replaces, so only a node that can hardly read its socket gains from a long one.
+const MAX_OVERRUN_EXTENSION: Duration = millis(10_000);
+/// Sync yields to live input that has waited this long.
+const LATE_INPUT_DELAY: Duration = millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct InputBacklog {
@@ -33,8 +34,10 @@ pub(super) struct InputBacklog {
     duration: Duration,
     /// The longest wait of a `Data` datagram in the current step.
     queue_delay: Duration,
-    /// During an overrun, the end of its last step with a backlog.
-    overrun_at: Option<Time>,
+    /// For how long the last step's input has waited.
+    input_delay: Duration,
+    /// During an overrun, the time from its start to its last step with a backlog.
+    overrun: Option<Range<Time>>,
 }
 
 impl InputBacklog {
@@ -47,8 +50,8 @@ impl InputBacklog {
         self.has_unread_input = true;
     }
 
-    /// Returns for how long the step's input has waited in the socket. `own_lateness` is this node's recent peak.
-    pub(super) fn finish_step(&mut self, now: Time, own_lateness: Duration) -> Duration {
+    /// Returns for how long the step's input has waited in the socket.
+    pub(super) fn finish_step(&mut self, now: Time) -> Duration {
         self.advance_duration(now);
         let queue_delay = std::mem::take(&mut self.queue_delay);
         let is_large_step = std::mem::take(&mut self.datagram_count) >= BACKLOG_DATAGRAM_COUNT;
@@ -58,16 +61,20 @@ impl InputBacklog {
         }
         let discards_stops = self.duration >= OVERLOAD_TIME && queue_delay > MAX_URGENT_DELAY;
         if discards_stops || (has_backlog && self.is_overrun()) {
-            self.overrun_at = Some(now);
+            self.overrun.get_or_insert(now..now).end = now;
         }
-        let overrun_time = if own_lateness > 2 * MAX_LATENESS { MAX_OVERRUN_TIME } else { MIN_OVERRUN_TIME };
-        self.overrun_at.take_if(|overrun_at| now >= *overrun_at + overrun_time);
+        self.overrun.take_if(|drain| now > drain.end + (drain.end - drain.start).min(MAX_OVERRUN_EXTENSION));
         // Without a backlog, a datagram's delay is that of its sender or path.
-        queue_delay.min(self.duration)
+        self.input_delay = queue_delay.min(self.duration);
+        self.input_delay
+    }
+
+    pub(super) fn is_input_late(&self) -> bool {
+        self.input_delay >= LATE_INPUT_DELAY
     }
 
     pub(super) fn is_overrun(&self) -> bool {
-        self.overrun_at.is_some()
+        self.overrun.is_some()
     }
 
     /// Returns whether to process the items of a `Data` datagram that has waited in queues for `queue_delay`.
@@ -91,7 +98,7 @@ mod tests {
         for &(duration_ms, datagram_count) in steps {
             let now = backlog.updated_at;
             (0..datagram_count).for_each(|_| _ = backlog.admit_data(now, delay, false));
-            backlog.finish_step(now + millis(duration_ms), Duration::ZERO);
+            backlog.finish_step(now + millis(duration_ms));
         }
         backlog
     }
@@ -119,19 +126,21 @@ mod tests {
         let admit = |time_ms| backlog.admit_data(millis(time_ms), millis(time_ms), true);
         assert_eq!([400, 800, 1200, 1600].map(admit), [true, true, true, false]);
         backlog.record_unread_input();
-        backlog.finish_step(millis(1600), millis(1600));
+        backlog.finish_step(millis(1600));
         assert!(backlog.is_overrun());
     }
 
     #[test]
-    fn overrun_lasts_longer_while_the_node_is_late() {
-        for (lateness_ms, expected) in [(0, MIN_OVERRUN_TIME), (400, MAX_OVERRUN_TIME)] {
-            let mut backlog = run_steps(&[(700, 256); 2], millis(2000));
-            let end = (1..100).map(|step| millis(500 * step)).find(|elapsed| {
-                backlog.finish_step(millis(1400) + *elapsed, millis(lateness_ms));
+    fn overrun_outlasts_its_backlog_by_the_time_that_draining_has_taken() {
+        for (step_count, expected_ms) in [(2, 100), (5, 2200), (30, 10_100)] {
+            let mut backlog = run_steps(&vec![(700, 256); step_count], millis(2000));
+            assert!(backlog.is_input_late());
+            let drained_at = backlog.updated_at;
+            let end = (1..200).map(|step| millis(100 * step)).find(|elapsed| {
+                backlog.finish_step(drained_at + *elapsed);
                 !backlog.is_overrun()
             });
-            assert_eq!(end, Some(expected));
+            assert_eq!((end, backlog.is_input_late()), (Some(millis(expected_ms)), false));
         }
     }
 }

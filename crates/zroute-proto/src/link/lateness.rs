@@ -16,7 +16,7 @@ const PROBE_DELAY: Duration = millis(34);
 /// A probe's reply is due this long after the round-trip time.
 const REPLY_TIMEOUT: Duration = millis(50);
 /// A reported lateness counts from the silence on that would make the neighbor late anyway.
-pub(super) const MAX_LATENESS: Duration = REGION_TAIL_DELAY.saturating_add(PROBE_DELAY).saturating_add(REPLY_TIMEOUT);
+const MAX_LATENESS: Duration = REGION_TAIL_DELAY.saturating_add(PROBE_DELAY).saturating_add(REPLY_TIMEOUT);
 /// A parent without data still sends heartbeats at this interval.
 const IDLE_INTERVAL: Duration = millis(270);
 const MAX_BASELINE: Duration = millis(1000);

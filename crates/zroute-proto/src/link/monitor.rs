@@ -91,6 +91,11 @@ impl LinkSet {
         self.backlog.record_unread_input();
     }
 
+    /// Returns whether live items wait in the socket.
+    pub(crate) fn is_input_late(&self) -> bool {
+        self.backlog.is_input_late()
+    }
+
     /// Returns whether this node cannot read its input in time, so that its neighbors send it no transactions.
     pub(super) fn is_overrun(&self) -> bool {
         self.backlog.is_overrun()
@@ -105,7 +110,7 @@ impl LinkSet {
     fn update_lateness(&mut self, env: &mut Environment) {
         let now = env.now;
         let was_overrun = self.is_overrun();
-        let input_delay = self.backlog.finish_step(now, self.lateness.get_peak());
+        let input_delay = self.backlog.finish_step(now);
         env.counters.overruns += u64::from(self.is_overrun() && !was_overrun);
         if self.lateness.observe_step(now, input_delay, self.is_overrun()) {
             self.links.values_mut().for_each(|link| _ = link.request_hello(Duration::ZERO));

@@ -32,7 +32,7 @@ impl Node {
 
     pub(super) fn advance_checkpoint(&mut self) {
         self.env.timers.schedule(Timer::Checkpoint, self.replicas.get_checkpoint_slice_time());
-        if !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
+        if self.yields_to_input(Timer::Checkpoint) || !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
             return;
         }
         let (now, is_fresh) = (self.env.now, self.get_state().is_fresh());

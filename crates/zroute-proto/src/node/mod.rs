@@ -46,6 +46,9 @@ use crate::{flood, lifecycle, propagation, sync, topology, writer};
 /// Sustained interval between two runs of a task that visits every member, for each member. A visit takes up to 0.5 µs.
 const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(60);
 
+/// A task that yields to late input still runs at this interval.
+const YIELDING_TASK_INTERVAL: Duration = Duration::from_millis(1000);
+
 /// One member of the fleet.
 pub struct Node {
     env: Environment,
@@ -127,8 +130,15 @@ impl Node {
         self.env.events.pop_front()
     }
 
+    /// Returns whether a task waits for the live input. Sync would cost many times as much to replace what that loses.
+    fn yields_to_input(&self, timer: Timer) -> bool {
+        matches!(timer, Timer::Fetch | Timer::Merge | Timer::Serve | Timer::Checkpoint)
+            && self.links.is_input_late()
+            && self.env.now < self.env.timers.get_last_run_time(timer) + YIELDING_TASK_INTERVAL
+    }
+
     fn run_if_due(&mut self, timer: Timer, task: impl FnOnce(&mut Self)) {
-        if self.env.timers.take_due(timer, self.env.now) {
+        if !self.yields_to_input(timer) && self.env.timers.take_due(timer, self.env.now) {
             task(self);
             self.dispatch_events();
         }
