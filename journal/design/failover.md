@@ -107,3 +107,17 @@ Simulated in an idle fleet of 20 nodes in six regions, with both hubs of `iad` p
 
 A hub notices a paused relay in another region only after 700 ms without a hello, which probably explains the miss. A probe with the first part would find it sooner, but a relay that is busy with
 the same transaction would fail that probe, and its children would get a second copy.
+
+## Where all nodes are late
+
+The first version kept an overrun for up to 20 s while the node was late. Among 3,000 agents, hosts that were busy with merges were then overrun most of the time, and fetched at 30 times
+the cost what they had refused. With 32 agents at the lowest priority on a saturated machine, the p99 of the phases was 1.4 to 5.1 s, against 1.0 to 2.4 s before, in one run each.
+
+| Change | Reason |
+| --- | --- |
+| Fetches, merges, replies and the checkpoint yield while live input has waited 100 ms | They caused the backlog |
+| An overrun outlasts its backlog only by the time of the drain | That is short unless the node can hardly read its socket |
+| A replay covers two seconds | With long timeouts a node leaves its parent when that is over a second behind, and the rest was left to sync |
+| Changes of the parent have a budget | In the simulator, 24 nodes made up to 74 a second, since each replay made an uplink late |
+
+The gain of each was not measured by itself.

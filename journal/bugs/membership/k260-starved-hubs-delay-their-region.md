@@ -43,7 +43,7 @@ or over 8 s, and the heartbeats aged in it. Congestion control did not help: it 
 | An overrun node discards whatever the datagram's delay | A link that opened during the backlog had taken it for its base delay. One stale table at 4 ms a second |
 | The transport stops reading after 300 ms | None in three runs at 3.7 to 5.3 ms a second, pinned to four cores beside four busy loops |
 
-At 3.7 ms a second the hub reads 180 packets a second, and its socket is 6 to 7 s behind. So the case needs about half the CPU time that it did, and would fail again somewhat below that.
+The overrun has [since been shortened](../../design/failover.md#where-all-nodes-are-late). At 3.7 ms a second the hub reads 180 packets a second, and its socket is 6 to 7 s behind. So the case needs about half the CPU time that it did, and would fail again somewhat below that.
 
 [Probes and reported lateness](../../design/failover.md#probes-and-lateness) have replaced the report of a backlog.
 

@@ -46,6 +46,7 @@ pub(crate) use self::datagrams::get_flush_timer;
 use self::lateness::OwnLateness;
 pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
 use self::messages::OutgoingMessage;
+use self::parents::SubscriptionBudget;
 pub(crate) use self::parents::SupplyGap;
 use self::standby::StandbyLinks;
 use crate::data::label::NodeId;
@@ -119,6 +120,7 @@ pub(crate) struct LinkSet {
     uplinks: SmallVec<[ConnectionId; 4]>,
     /// When a subscribed uplink that reported no lateness was last heard.
     supplied_at: Time,
+    subscription_budget: SubscriptionBudget,
     standby: StandbyLinks,
     batches: Batches,
     /// Moving average of the share of cross-region datagrams that were lost.
@@ -153,6 +155,7 @@ impl LinkSet {
             needs_whole_rows: true,
             uplinks: SmallVec::new(),
             supplied_at: Time::ZERO,
+            subscription_budget: SubscriptionBudget::default(),
             standby: StandbyLinks::default(),
             batches: Batches::default(),
             cross_region_loss: 0.0,

@@ -20,6 +20,31 @@ const MIN_SUPPLIER_AGE: Duration = millis(1000);
 /// A new parent replays this much more than the old one's silence, for items that were in flight.
 pub(super) const REPLAY_MARGIN: Duration = millis(50);
 
+/// After this many subscriptions a node keeps the last uplink for an interval, unless that is silent or overrun.
+/// Each replay makes both ends later, and could cause the next change.
+const SUBSCRIPTION_BURST: u32 = 4;
+const SUBSCRIPTION_INTERVAL: Duration = millis(1500);
+
+#[derive(Debug, Default)]
+pub(super) struct SubscriptionBudget {
+    last_uplink: Option<ConnectionId>,
+    /// When the whole [`SUBSCRIPTION_BURST`] is available again.
+    restored_at: Time,
+}
+
+impl SubscriptionBudget {
+    fn charge(&mut self, now: Time, uplink: ConnectionId) {
+        let restored_at = self.restored_at.max(now) + SUBSCRIPTION_INTERVAL;
+        self.restored_at = restored_at.min(now + SUBSCRIPTION_BURST * SUBSCRIPTION_INTERVAL);
+        self.last_uplink = Some(uplink);
+    }
+
+    /// Returns the last uplink, if the budget is spent.
+    fn get_kept_uplink(&self, now: Time) -> Option<ConnectionId> {
+        self.last_uplink.filter(|_| self.restored_at > now + (SUBSCRIPTION_BURST - 1) * SUBSCRIPTION_INTERVAL)
+    }
+}
+
 /// A node's own region does not supply it on time.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SupplyGap {
@@ -134,9 +159,18 @@ impl LinkSet {
         deadline
     }
 
+    /// Returns the parent that this node may not leave yet.
+    fn find_kept_parent(&self, now: Time) -> Option<ConnectionId> {
+        let is_usable = |link: &Link| {
+            link.get_timeliness(now, self.lateness.get_slack()) != Timeliness::Silent && !link.lateness.is_overrun()
+        };
+        self.subscription_budget.get_kept_uplink(now).filter(|uplink| self.links.get(uplink).is_some_and(is_usable))
+    }
+
     /// Returns the working uplinks in order of preference, and updates the root.
     fn rank_uplinks(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> SmallVec<[ConnectionId; 4]> {
         let (now, slack, mut uplinks) = (env.now, self.lateness.get_slack(), SmallVec::<[_; 8]>::new());
+        let kept_parent = self.find_kept_parent(now);
         for (&connection, link) in &mut self.links {
             let timeliness = link.get_timeliness(now, slack);
             if link.is_supplying() && !link.lateness.is_reported_late(slack) {
@@ -149,6 +183,7 @@ impl LinkSet {
                         peer.root.0.min(peer.id),
                         peer.lacks_members,
                         link.rtt.is_slow(),
+                        kept_parent != Some(connection),
                         timeliness,
                         // One late uplink is as good as another, and each change of the parent costs a replay.
                         timeliness != Timeliness::OnTime && link.replay_from.is_none(),
@@ -174,7 +209,7 @@ impl LinkSet {
     /// Returns the time at which the choice can next change without input or a probe.
     pub(super) fn select_parents(&mut self, env: &mut Environment, uplink_candidates: &[NodeId]) -> Time {
         let (now, slack) = (env.now, self.lateness.get_slack());
-        let mut uplinks = self.rank_uplinks(env, uplink_candidates);
+        let (mut uplinks, kept_parent) = (self.rank_uplinks(env, uplink_candidates), self.find_kept_parent(now));
         let replay_from = self.get_supplied_time().max(now.saturating_sub(4 * HELLO_INTERVAL));
         let replay_from = replay_from.saturating_sub(REPLAY_MARGIN);
         let is_leaving_parent =
@@ -188,7 +223,7 @@ impl LinkSet {
             if std::mem::replace(&mut link.is_bulk_parent, position == 0) != link.is_bulk_parent {
                 link.request_hello(Duration::ZERO);
             }
-            if is_leaving_parent && is_on_time {
+            if is_leaving_parent && is_on_time && kept_parent.is_none() {
                 // Failures come in groups, so the timeouts of all candidates run at once.
                 link.send_probe(now);
             }
@@ -199,6 +234,7 @@ impl LinkSet {
             }
             if link.replay_from.is_none() {
                 link.replay_from = Some(replay_from);
+                self.subscription_budget.charge(now, connection);
                 link.lateness.record_probe(now);
                 link.request_hello(Duration::ZERO);
                 self.link_events
@@ -212,7 +248,7 @@ impl LinkSet {
                 // Its previous process may have applied items without forwarding them, so the next uplink replays too.
                 deadline = deadline.min(link.opened_at + MIN_SUPPLIER_AGE);
             } else {
-                has_parent = is_on_time;
+                has_parent = is_on_time || kept_parent == Some(connection);
             }
         }
         let is_supplied = !parents.is_empty() && parents.iter().all(|parent| self.links[parent].is_supplying());
@@ -222,8 +258,24 @@ impl LinkSet {
                 link.request_hello(Duration::ZERO);
             }
         }
-        uplinks.sort_by_key(|connection| !self.is_on_time(now, &self.links[connection]));
+        uplinks.sort_by_key(|connection| {
+            kept_parent != Some(*connection) && !self.is_on_time(now, &self.links[connection])
+        });
         self.uplinks = uplinks;
         deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uplink_is_kept_for_one_interval_after_a_burst_of_any_length() {
+        for (count, expected) in [(3, [false, false]), (4, [true, false]), (100, [true, false])] {
+            let mut budget = SubscriptionBudget::default();
+            (0..count).for_each(|_| budget.charge(millis(1000), ConnectionId(1)));
+            assert_eq!([2499, 2500].map(|time_ms| budget.get_kept_uplink(millis(time_ms)).is_some()), expected);
+        }
     }
 }
