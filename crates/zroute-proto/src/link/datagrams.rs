@@ -306,12 +306,13 @@ impl LinkSet {
         }
         self.inherit_rate_limit(env.now, connection);
         if let Some(link) = self.standby.get_link_mut(connection) {
+            let items = items.filter(|(_, priority)| link.lateness.accepts_item(*priority));
             items.for_each(|(item, priority)| link.sender.push_item(&item, priority));
             return env.timers.schedule(Timer::Standby, env.now);
         }
         let Some(link) = self.links.get_mut(&connection) else { return };
         let Some(direction) = link.get_direction() else { return };
-        for (item, priority) in items {
+        for (item, priority) in items.filter(|(_, priority)| link.lateness.accepts_item(*priority)) {
             link.sender.push_item(&item, priority);
             env.timers.schedule(get_flush_timer(direction), env.now);
         }

@@ -93,7 +93,7 @@ pub(super) struct StandbyLink {
     /// The other end's last hello has asked for a subscription.
     is_subscription_requested: bool,
     last_heard_at: Time,
-    lateness: NeighborLateness,
+    pub lateness: NeighborLateness,
 }
 
 impl StandbyLink {
