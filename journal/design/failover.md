@@ -115,9 +115,10 @@ the cost what they had refused. With 32 agents at the lowest priority on a satur
 
 | Change | Reason |
 | --- | --- |
-| Fetches, merges, replies and the checkpoint yield while live input has waited 100 ms | They caused the backlog |
+| Fetches, merges, replies and the checkpoint yield while live input has waited 500 ms | They caused the backlog. From 100 ms on, sync starved in the simulated overload, and stops took 4.4 s |
 | An overrun outlasts its backlog only by the time of the drain | That is short unless the node can hardly read its socket |
-| A replay covers two seconds | With long timeouts a node leaves its parent when that is over a second behind, and the rest was left to sync |
+| An overrun node gets no replay | Each of its standby subscriptions refilled its socket |
+| The timeouts grow by twice the hubs' median | Hubs above the median still lost their children |
 | Changes of the parent have a budget | In the simulator, 24 nodes made up to 74 a second, since each replay made an uplink late |
 
-The gain of each was not measured by itself.
+The gain of each was not measured by itself. A replay of two seconds instead of one gained nothing in the simulator, and was dropped.

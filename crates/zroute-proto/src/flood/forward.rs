@@ -7,6 +7,7 @@ use zroute_table::OwnerIndex;
 
 use super::adoption::{add_adoption_prefix, is_for_standby};
 use super::path::Path;
+use super::recent::REPLAY_WINDOW;
 use super::{Context, Flooder};
 use crate::config::FloodingTopology;
 use crate::data::compact::Omissions;
@@ -21,8 +22,6 @@ use crate::wire::{Message, Notice};
 
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
-/// Hubs retransmit an item for about this long.
-const MIN_ADOPTION_WINDOW: Duration = millis(1000);
 const REPLAY_WORK_PER_ITEM: usize = 10;
 
 impl Flooder {
@@ -174,10 +173,10 @@ impl Flooder {
 
     /// Sends a new parent the items of the last `window` that the previous one may have held when it failed.
     ///
-    /// A standby provider gets older ones too, since failed hubs also no longer retransmit what they sent before `window`.
+    /// A standby provider gets all recent ones, since failed hubs also no longer retransmit what they sent before `window`.
     pub(super) fn replay_outbound_items(&mut self, cx: &mut Context<'_>, connection: ConnectionId, window: Duration) {
         let is_standby = cx.links.get_standby().contains(connection);
-        let window = if is_standby { window.max(MIN_ADOPTION_WINDOW) } else { window };
+        let window = if is_standby { window.max(REPLAY_WINDOW) } else { window };
         if is_standby {
             self.open_standby_queue(cx, connection);
         }

@@ -1,4 +1,4 @@
-//! The live items of the last two seconds, for a neighbor that subscribes because its parent has stalled.
+//! The live items of the last second, for a neighbor that subscribes because its parent has stalled.
 //!
 //! They are copied into one ring. A reference would keep each datagram's buffer until it has left the cache, and both
 //! freeing and reusing it would then miss.
@@ -11,8 +11,7 @@ use bytes::Bytes;
 use crate::state::Priority;
 use crate::timers::{Time, millis};
 
-/// In an overload a node leaves its parent only once that is overrun, and so over a second behind.
-const REPLAY_WINDOW: Duration = millis(2000);
+pub(super) const REPLAY_WINDOW: Duration = millis(1000);
 /// It covers 800 ms at 20,000 changes/s.
 const MAX_REPLAY_ITEMS: usize = 16_384;
 
@@ -76,7 +75,7 @@ mod tests {
         for number in 0..3000 {
             recent.push_item(millis(number), &create_item(number), Priority::Notice, number % 2 == 0);
         }
-        assert_eq!(copy_items(&recent, 0, false), Vec::from_iter((999..3000).map(create_item)));
+        assert_eq!(copy_items(&recent, 0, false), Vec::from_iter((1999..3000).map(create_item)));
         assert_eq!(copy_items(&recent, 2995, true), [2996, 2998].map(create_item));
         (0..20_000).for_each(|number| recent.push_item(millis(3000), &create_item(number), Priority::Notice, false));
         let expected = (20_000 - MAX_REPLAY_ITEMS as u64..20_000).map(create_item);

@@ -61,9 +61,9 @@ impl OwnLateness {
         Lateness::from_duration(self.baseline)
     }
 
-    /// Returns what this node adds to its timeouts for suppliers.
+    /// Returns what this node adds to its timeouts for suppliers. In an overload many hubs are far later than the median.
     pub(super) fn get_slack(&self) -> Duration {
-        self.get_peak().max(self.baseline)
+        self.get_peak().max(2 * self.baseline)
     }
 
     pub(super) fn set_wake_time(&mut self, wake_at: Time) {
