@@ -1,4 +1,4 @@
-# Review of the tests changed since 2f34aeb3
+# Review of the tests changed from 2f34aeb3 to bb6c684e
 
 The reviewer wrote none of these changes. The review covers the whole diff, also the test modules inside source files, the checkers and `.ci/`.
 A change is accepted if a redesign has changed the test's outcome or forbidden its setup, and the replacement is as strict.
@@ -7,7 +7,7 @@ A change is accepted if a redesign has changed the test's outcome or forbidden i
 
 | Test | Finding | Now |
 | --- | --- | --- |
-| `largest_transactions_of_two_owners_are_received_within_the_memory_bound` | The three counters are a valid replacement for `merged_pages == 0`. The three attempts were a rerun until it passes: a fault in half of the runs would have failed one test in eight. The failure behind them was never explained | One attempt, with the three counters |
+| `largest_transactions_of_two_owners_are_received_within_the_memory_bound` | The three counters are a valid replacement for `merged_pages == 0`. The three attempts were a rerun until it passes: a fault in half of the runs would have failed one test in eight. The failure behind them was never explained | One attempt, with the three counters. It passed 12 of 12 runs at a load of about 100 on 32 cores |
 | P2, a deleted row that returns | The exemption needed no withdrawal. Beside any clone, every row that a client had stopped and deleted could return as a conflict | It needs a withdrawal of that key on some node |
 | `has_lost_stop` | Only the check of row contents needed a withdrawal. The check of conflicts exempted any stopped row with an earlier, concurrent, lost stop | Without a restore, the wider rule needs a withdrawal of that key |
 
@@ -38,6 +38,18 @@ A change is accepted if a redesign has changed the test's outcome or forbidden i
 | The logs of the simulator and of `bad_input/fixture.rs` (unlisted) | An append no longer discards a staged compaction, as in the agent |
 | K781 (unlisted) | Its former case is unchanged |
 | `.ci/run`, `.ci/audit`, `.ci/fuzz` | The same tests, seeds, required verdicts and durations in other lanes |
+| `largest_owner_is_served_merged_and_recovered_…` | Same assertions. The former setup remains as a further step |
+| K30, and K144 `--large` | The first restores its trigger with 675 random bytes. The second sends the same request |
+| The identity soak: `may_show_state` | It affects only the new rows. Their weights are compared with no write, so a lost change of a weight alone goes unnoticed there |
+| The identity soak: a leave | The rule was wrong. A swap never deletes a row, and the random deletes skip both, so the exemption covers no swap |
+| `stop_arrives_in_time_although_all_uplinks_and_standby_links_…` | Same scenario and limit, and it must pass |
+| `overrun_lasts_longer_while_the_node_is_late` | The rule has changed. Its replacement asserts exact times too |
+| `deferred_tries.rs`, `threads.rs` (unlisted) | More rows, and more assertions. The test of parallel validation no longer defers its tries; two others reopen such a table |
+
+## Triggers that depend on sizes
+
+The compact form disarmed K30, so the other filters on packet sizes and rates in `tests/faults` were read. Each holds up a bulk write of random bytes, which no encoding shrinks.
+The simulator's tests of overloaded links and processors assert their overload. In all four fleets of `starved_hubs_delay_no_change_between_other_servers` the hubs still report an overrun, which that test does not assert.
 
 ## The damping of link records
 
@@ -45,7 +57,8 @@ A change is accepted if a redesign has changed the test's outcome or forbidden i
 so 200 removals among 3,000 members postponed the next pass over the members by 35 s, in which a dead server stayed routed. On the small side of a partition, a graph has few links, and its updates
 could charge the liveness twice as fast as that debt drains. The delay is now one interval at most. Both paths were found by reading; only the unit test of the timer reproduces the delay.
 
-No link was found that never closes, or that closes while a record lists it. These limits remain, and none was reproduced:
+Reading found no link that never closes, or that closes while a record lists it. The failures of `hosts_that_lose_only_their_own_region_stay_routed_through_few_links`, with surplus links 6 s after the heal, were not traced.
+These limits remain, and none was reproduced:
 
 - A node with `n` links asks each for overdue heartbeats once in up to `(n - 1) / 2` rounds. From 29 links on that exceeds the 6.9 s of a death, so during an overload a hub can count a member as dead that only one neighbor hears.
   With 115 links, the rotation starts at 18 late heartbeats.
