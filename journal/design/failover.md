@@ -122,3 +122,16 @@ the cost what they had refused. With 32 agents at the lowest priority on a satur
 | Changes of the parent have a budget | In the simulator, 24 nodes made up to 74 a second, since each replay made an uplink late |
 
 The gain of each was not measured by itself. A replay of two seconds instead of one gained nothing in the simulator, and was dropped.
+
+## On real agents
+
+One run of `zroute-lab` with 32 agents in five regions, 2,000 changes/s and a development build, on a busy machine whose hypervisor took 44% of the time. The floor is 83 ms.
+
+| Both hubs of `iad` | p99 to 99% of nodes | Slowest change | The same in the recovery |
+| --- | --- | --- | --- |
+| Healthy | 142 ms | 175 ms | |
+| Starved | 287 ms | 401 ms | **1,962 ms**, not traced |
+| Paused | 304 ms | 410 ms | 775 ms |
+| Killed | 305 ms | 458 ms | 203 ms |
+
+No route flapped, and the dead hubs were unroutable after 6.9 s. The phase with starved hubs had 10 stale tables or answers.

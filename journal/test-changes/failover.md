@@ -8,3 +8,4 @@
 | The tests of `link/backlog.rs` and `link/standby_tests.rs`; `wire-4.txt` | New arguments and fields, with the same assertions | Hellos report lateness instead of a load class |
 | `stop_arrives_in_time_although_all_uplinks_and_standby_links_of_its_owner_die` | It must pass, with the same scenario and limit | Fixed (K356) |
 | `overrun_lasts_longer_while_the_node_is_late` | Replaced by `overrun_outlasts_its_backlog_by_the_time_that_draining_has_taken` | The rule has changed |
+| `starved_hubs_delay_changes_despite_backlog_reports.py --bulk` | `fixed` instead of `open` | It passed 12 runs of 12, in at most 0.6 s |

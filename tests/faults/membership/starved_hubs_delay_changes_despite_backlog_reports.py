@@ -10,7 +10,7 @@ Expected: at least 99% of the deliveries between the other servers take at most 
 """
 
 # case: open timed K260
-# case: open timed K260 -- --bulk
+# case: fixed timed K260 -- --bulk
 
 import contextlib
 import http.client
