@@ -130,9 +130,10 @@ impl Default for PageLimits {
 pub struct Tuning {
     /// Which links carry every change.
     pub topology: FloodingTopology,
-    /// Interval between the batches that a hub sends into its region. Every node wakes once per batch.
+    /// Interval between the batches that a hub sends into its region, for items that have come the fleet's longest way.
+    /// Every node wakes once per batch. Where few members get such items, it is down to a third of this.
     pub tree_flush_us: u32,
-    /// The same for items that have come a much shorter way than the fleet's longest. Above 30,000,
+    /// The same for items that have come a much shorter way, and between the batches to near regions. Above 30,000,
     /// tails between the batches undo the gain.
     pub max_tree_flush_us: u32,
     /// Interval between the batches that a hub sends to the farthest regions. Nearer ones get fewer, larger batches.
@@ -144,13 +145,20 @@ impl Default for Tuning {
         Self {
             topology: FloodingTopology::Tree,
             tree_flush_us: 12_000,
-            max_tree_flush_us: 24_000,
-            cross_flush_us: 5_000,
+            max_tree_flush_us: 30_000,
+            cross_flush_us: 4_000,
         }
     }
 }
 
 impl Tuning {
+    /// Returns the least interval between a hub's batches, if `far_share` of the members are at the ends of the fleet.
+    ///
+    /// Only those wake at that interval, so their wake-ups add up to no more than at `tree_flush_us` for all.
+    pub(crate) fn get_min_tree_interval(&self, far_share: f32) -> Duration {
+        Duration::from_micros((self.tree_flush_us as f32 * far_share.max(1.0 / 3.0)) as u64)
+    }
+
     pub(crate) fn get_max_tree_interval(&self) -> Duration {
         Duration::from_micros(self.max_tree_flush_us.max(self.tree_flush_us).into())
     }

@@ -155,8 +155,9 @@ impl Flooder {
             return tuning.get_max_tree_interval() + Duration::from_micros(tuning.cross_flush_us.into());
         }
         // An item that has reached the hub early waits longer, and still takes less time than one that crosses the fleet.
-        let lead_time = origin.map(|origin| cx.topology.get_regions().get_lead_time(cx.replicas[origin].region));
-        let interval = Duration::from_micros(tuning.tree_flush_us.into()) + lead_time.unwrap_or_default() / 2;
+        let regions = cx.topology.get_regions();
+        let lead_time = origin.map(|origin| regions.get_lead_time(cx.replicas[origin].region));
+        let interval = tuning.get_min_tree_interval(regions.get_far_share()) + lead_time.unwrap_or_default();
         interval.min(tuning.get_max_tree_interval())
     }
 

@@ -16,13 +16,13 @@ use crate::wire::split_items;
 
 /// A batch of this size is flushed at once, which keeps bursts within a socket buffer.
 pub(super) const MAX_BATCH_BYTES: usize = 24 * MAX_WHOLE_ITEM_BYTES;
-/// Links to other regions share their batches if their delays round up to the same multiple of this.
-const DELAY_STEP: Duration = millis(5);
+/// Links to other regions share their batches if their delays round down to the same multiple of this.
+const DELAY_STEP: Duration = millis(10);
 /// Interval at which a large batch is encoded in both forms, to choose that of the next ones.
 const TRIAL_INTERVAL: Duration = millis(500);
 /// Packs are chosen if they are smaller than the compact form by this share of their input, on which their CPU time depends.
 const MIN_SAVED_PERCENT: usize = 20;
-const MAX_DELAY_STEPS: usize = 5;
+const MAX_DELAY_STEPS: usize = 3;
 /// One for each direction within the region, and one for each delay across.
 const GROUP_COUNT: usize = 2 + MAX_DELAY_STEPS + 1;
 
@@ -32,7 +32,7 @@ fn get_group(direction: Direction, flush_delay: Duration) -> usize {
         Direction::Up => 0,
         Direction::Down => 1,
         Direction::Across => {
-            2 + flush_delay.subsec_micros().div_ceil(DELAY_STEP.subsec_micros()).min(MAX_DELAY_STEPS as u32) as usize
+            2 + (flush_delay.subsec_micros() / DELAY_STEP.subsec_micros()).min(MAX_DELAY_STEPS as u32) as usize
         }
     }
 }

@@ -64,18 +64,18 @@ struct Stream<'a> {
 impl Link {
     /// Sets the delay of this link to another region.
     ///
-    /// A packet's headers are as large as a change. So the batches toward a near region wait for up to half the time by
-    /// which they would precede those on the longest link, whose RTT is `max_rtt`. The receiving hub uses the other half.
+    /// A packet's headers are larger than a change. So the batches toward a near region wait for the time by which they
+    /// would precede those on the longest link, whose RTT is `max_rtt`, less what the receiving hub uses of that.
     fn update_flush_delay(&mut self, tuning: &Tuning, max_rtt: Duration) {
         let lead_time = max_rtt.saturating_sub(self.rtt.get()) / 2;
-        self.flush_delay = (lead_time / 2).min(tuning.get_max_tree_interval());
+        let receiver_time = tuning.get_max_tree_interval() - tuning.get_min_tree_interval(0.0);
+        self.flush_delay = lead_time.saturating_sub(receiver_time).min(tuning.get_max_tree_interval());
     }
 
     /// Datagrams that were sent after `batch` was opened, such as notices, do not postpone it.
-    fn is_flush_due(&self, now: Time, batch: &OpenBatch) -> bool {
-        self.sender
-            .get_last_send_time()
-            .is_none_or(|sent_at| now >= sent_at.min(batch.get_open_time()) + self.flush_delay)
+    fn get_flush_time(&self, batch: &OpenBatch) -> Time {
+        let sent_at = self.sender.get_last_send_time();
+        sent_at.map_or(Time::ZERO, |sent_at| sent_at.min(batch.get_open_time()) + self.flush_delay)
     }
 }
 
@@ -331,13 +331,13 @@ impl LinkSet {
             .filter(|link| is_across(link))
             .for_each(|link| link.update_flush_delay(tuning, max_rtt));
         self.batches.seal_batches(env.now, direction, |batch| {
-            let mut links = batch.get_targets().iter().map(|connection| self.links.get(connection));
-            let is_due =
-                !batch.is_small() || links.any(|link| link.is_none_or(|link| link.is_flush_due(env.now, batch)));
-            if !is_due {
-                // The links share one timer, so each waits for a whole number of its intervals.
-                let interval = Duration::from_micros(tuning.cross_flush_us.into()).max(millis(1));
-                env.timers.schedule(Timer::FlushAcross, env.now + interval);
+            let links = batch.get_targets().iter().map(|connection| self.links.get(connection));
+            let due_at = links.map(|link| link.map_or(env.now, |link| link.get_flush_time(batch))).min();
+            // The links share one timer, so a batch leaves up to half of its interval early.
+            let interval = Duration::from_micros(tuning.cross_flush_us.into());
+            let is_due = !batch.is_small() || due_at.is_none_or(|due_at| due_at <= env.now + interval / 2);
+            if let Some(due_at) = due_at.filter(|_| !is_due) {
+                env.timers.schedule(Timer::FlushAcross, due_at);
             }
             is_due
         })

@@ -18,6 +18,8 @@ const RTT_HOLD_TIME: Duration = millis(10_000);
 
 /// One in this many members, the farthest, counts at neither end of the fleet's diameter.
 const OUTLIER_DIVISOR: usize = 50;
+/// A region is at an end of the fleet if some RTT from it is at most this much below the diameter.
+const FAR_MARGIN_MS: u16 = 8;
 
 #[derive(Debug, Default)]
 struct Region {
@@ -35,6 +37,8 @@ pub(crate) struct Regions {
     regions: Vec<Region>,
     /// Nearest first. The first is this node's own region.
     order: Vec<RegionIndex>,
+    /// The share of the members whose regions are at no end of the fleet.
+    central_share: f32,
 }
 
 /// Where a region's reachable members are, by their [`RegionDistance`].
@@ -173,6 +177,11 @@ impl Regions {
         self.regions[usize::from(origin.0)].lead_time
     }
 
+    /// Returns the share of the members that get some items with almost no lead time.
+    pub(crate) fn get_far_share(&self) -> f32 {
+        1.0 - self.central_share
+    }
+
     /// Computes each region's lead time from the RTTs in all regions' link records.
     pub(super) fn update_lead_times(&mut self, graph: &Graph) {
         let mut rtts = vec![Vec::new(); self.regions.len()];
@@ -183,7 +192,14 @@ impl Regions {
                 .extend(cross_edges.map(|edge| (usize::from(graph.get_vertex(edge.target).region.0), edge.rtt_ms)));
         }
         let member_counts = Vec::from_iter(graph.ranked_members.iter().map(Vec::len));
+        let max_rtts = Vec::from_iter(rtts.iter().map(|rtts| rtts.iter().map(|(_, rtt_ms)| *rtt_ms).max()));
         let diameter_ms = compute_diameter(rtts, &member_counts);
+        let is_central = |max_rtt_ms: Option<u16>| {
+            max_rtt_ms.is_some_and(|rtt_ms| rtt_ms.saturating_add(FAR_MARGIN_MS) < diameter_ms)
+        };
+        let central_counts = max_rtts.into_iter().zip(&member_counts).filter(|(max_rtt_ms, _)| is_central(*max_rtt_ms));
+        self.central_share = central_counts.map(|(_, count)| count).sum::<usize>() as f32
+            / member_counts.iter().sum::<usize>().max(1) as f32;
         for region in &mut self.regions {
             let lead_ms = region.rtt_ms.map_or(0, |rtt_ms| diameter_ms.saturating_sub(rtt_ms));
             region.lead_time = millis(lead_ms.into()) / 2;
