@@ -48,7 +48,7 @@ impl TestNode {
 
     fn call_flooder(&mut self, call: impl FnOnce(&mut Flooder, &mut Context<'_>)) {
         let Fixture { env, links, topology, replicas, .. } = &mut self.fixture;
-        call(&mut self.flooder, &mut Context { env, links, topology, replicas });
+        call(&mut self.flooder, &mut Context::new(env, links, topology, replicas));
     }
 
     /// Applies the queued transactions, and returns the omissions of those that the child gets.

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use zroute_table::OwnerIndex;
 
 use super::adoption::{add_adoption_prefix, is_for_standby};
-use super::path::Path;
+use super::path::{Path, Route};
 use super::recent::REPLAY_WINDOW;
 use super::{Context, Flooder};
 use crate::config::FloodingTopology;
 use crate::data::compact::Omissions;
 use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
+use crate::environment::Environment;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
 use crate::link::{BatchedTransaction, Direction, Link, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
@@ -23,6 +24,36 @@ use crate::wire::{Message, Notice};
 /// Batch interval toward the hubs for the region's own items, which the whole fleet waits for.
 const UP_FLUSH_INTERVAL: Duration = millis(1);
 const REPLAY_WORK_PER_ITEM: usize = 10;
+
+/// Returns the interval between batches toward the children that an item allows.
+fn get_down_interval(cx: &Context<'_>, path: &Path, origin: Option<OwnerIndex>) -> Duration {
+    let tuning = &cx.env.config.tuning;
+    if path.is_from_above {
+        // The hub has batched these items, so no later hop delays them again.
+        return Duration::ZERO;
+    }
+    if !cx.topology.is_hub() {
+        // The item normally leaves with the next batch from above.
+        return tuning.get_max_tree_interval() + Duration::from_micros(tuning.cross_flush_us.into());
+    }
+    // An item that has reached the hub early waits longer, and still takes less time than one that crosses the fleet.
+    let regions = cx.topology.get_regions();
+    let lead_time = origin.map(|origin| regions.get_lead_time(cx.replicas[origin].region));
+    let interval = tuning.get_min_tree_interval(regions.get_far_share()) + lead_time.unwrap_or_default();
+    interval.min(tuning.get_max_tree_interval())
+}
+
+fn schedule_flush(env: &mut Environment, path: &Path, down_interval: Duration, direction: Direction, is_full: bool) {
+    let cross_interval = Duration::from_micros(env.config.tuning.cross_flush_us.into());
+    let interval = match direction {
+        _ if is_full => Duration::ZERO,
+        _ if path.topology == FloodingTopology::Uniform => cross_interval,
+        Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
+        Direction::Up | Direction::Across => cross_interval,
+        Direction::Down => down_interval,
+    };
+    env.timers.schedule_throttled(get_flush_timer(direction), interval);
+}
 
 impl Flooder {
     /// Floods a notice that starts at this node or was learned by sync from `source`.
@@ -50,7 +81,15 @@ impl Flooder {
         self.seen.insert(cx.env.now, item);
         let path = Path::new(cx, class, origin, source);
         if class == Class::Live {
-            return self.queue_live_item(cx, item, Priority::Notice, Omissions::default(), origin, &path);
+            let down_interval = get_down_interval(cx, &path, origin);
+            let schedule_flush = |direction, is_full| schedule_flush(cx.env, &path, down_interval, direction, is_full);
+            cx.links.queue_item(
+                item,
+                Priority::Notice,
+                |connection, link| path.is_primary(connection, link),
+                schedule_flush,
+            );
+            return self.retain_live_item(cx, item, Priority::Notice, &path);
         }
         let links = cx.links.iter().filter(|(connection, link)| path.is_primary(*connection, link));
         for connection in links.map(|(connection, _)| connection).collect::<Vec<_>>() {
@@ -69,12 +108,16 @@ impl Flooder {
         source: Option<ConnectionId>,
     ) {
         self.seen.insert(cx.env.now, item);
-        let mut path = Path::new(cx, Class::Live, Some(origin), source);
-        // Only small transactions take every link. Copies of bulk items or link records would fill the links between
-        // regions, and the queueing would change RTTs and so cause more records.
-        path.topology = cx.env.config.tuning.topology;
+        let route = cx.last_route.take().filter(|route| route.is_valid_for(cx, origin, source)).unwrap_or_else(|| {
+            let mut path = Path::new(cx, Class::Live, Some(origin), source);
+            // Only small transactions take every link. Copies of bulk items or link records would fill the links between
+            // regions, and the queueing would change RTTs and so cause more records.
+            path.topology = cx.env.config.tuning.topology;
+            Route::new(cx, path)
+        });
         let priority = self.classify_live_transaction(transaction, origin);
-        self.queue_live_item(cx, item, priority, omissions, Some(origin), &path);
+        self.batch_transaction(cx, item, priority, omissions, origin, &route);
+        cx.last_route = Some(route);
     }
 
     /// Returns the priority of a valid live transaction, and records it if it is a stop.
@@ -100,39 +143,29 @@ impl Flooder {
         if let priority @ Priority::Stop(_) = self.classify_live_transaction(transaction, origin) {
             let mut path = Path::new(cx, Class::Live, Some(origin), Some(source));
             path.is_down_only = cx.links.get(source).and_then(Link::get_direction) != Some(Direction::Down);
-            self.queue_live_item(cx, item, priority, Omissions::default(), Some(origin), &path);
+            let route = Route::new(cx, path);
+            self.batch_transaction(cx, item, priority, Omissions::default(), origin, &route);
         }
     }
 
-    fn queue_live_item(
+    fn batch_transaction(
         &mut self,
         cx: &mut Context<'_>,
         item: &Bytes,
         priority: Priority,
         omissions: Omissions,
-        origin: Option<OwnerIndex>,
-        path: &Path,
+        origin: OwnerIndex,
+        Route { path, targets, .. }: &Route,
     ) {
-        let (now, tuning) = (cx.env.now, cx.env.config.tuning);
-        let cross_interval = Duration::from_micros(tuning.cross_flush_us.into());
-        let down_interval = self.get_down_interval(cx, path, origin);
-        let schedule_flush = |direction, is_full| {
-            let interval = match direction {
-                _ if is_full => Duration::ZERO,
-                _ if path.topology == FloodingTopology::Uniform => cross_interval,
-                Direction::Up if path.is_regional => UP_FLUSH_INTERVAL,
-                Direction::Up | Direction::Across => cross_interval,
-                Direction::Down => down_interval,
-            };
-            cx.env.timers.schedule_throttled(get_flush_timer(direction), interval);
-        };
-        if priority == Priority::Notice {
-            cx.links.queue_item(item, priority, |connection, link| path.is_primary(connection, link), schedule_flush);
-        } else {
-            let is_target = |connection, link: &Link| path.is_batch_target(connection, link);
-            let transaction = BatchedTransaction { item, is_stop: matches!(priority, Priority::Stop(_)), omissions };
-            cx.links.batch_transaction(now, transaction, path.source, is_target, schedule_flush);
-        }
+        let down_interval = get_down_interval(cx, path, Some(origin));
+        let transaction = BatchedTransaction { item, is_stop: matches!(priority, Priority::Stop(_)), omissions };
+        let schedule_flush = |direction, is_full| schedule_flush(cx.env, path, down_interval, direction, is_full);
+        cx.links.batch_transaction(transaction, targets, schedule_flush);
+        self.retain_live_item(cx, item, priority, path);
+    }
+
+    /// Passes a forwarded item to the standby links that are in use, and keeps it for replays.
+    fn retain_live_item(&mut self, cx: &mut Context<'_>, item: &Bytes, priority: Priority, path: &Path) {
         let is_outbound = path.is_outbound();
         if is_for_standby(item) && !path.is_down_only {
             cx.links.queue_for_subscribers(cx.env, path.source, item, priority);
@@ -140,25 +173,7 @@ impl Flooder {
                 cx.links.queue_for_providers(cx.env, priority, || add_adoption_prefix(item));
             }
         }
-        self.recent.push_item(now, item, priority, is_outbound);
-    }
-
-    /// Returns the interval between batches toward the children that an item allows.
-    fn get_down_interval(&self, cx: &Context<'_>, path: &Path, origin: Option<OwnerIndex>) -> Duration {
-        let tuning = &cx.env.config.tuning;
-        if path.is_from_above {
-            // The hub has batched these items, so no later hop delays them again.
-            return Duration::ZERO;
-        }
-        if !cx.topology.is_hub() {
-            // The item normally leaves with the next batch from above.
-            return tuning.get_max_tree_interval() + Duration::from_micros(tuning.cross_flush_us.into());
-        }
-        // An item that has reached the hub early waits longer, and still takes less time than one that crosses the fleet.
-        let regions = cx.topology.get_regions();
-        let lead_time = origin.map(|origin| regions.get_lead_time(cx.replicas[origin].region));
-        let interval = tuning.get_min_tree_interval(regions.get_far_share()) + lead_time.unwrap_or_default();
-        interval.min(tuning.get_max_tree_interval())
+        self.recent.push_item(cx.env.now, item, priority, is_outbound);
     }
 
     /// Sends a new subscriber the live items of the last `window`.

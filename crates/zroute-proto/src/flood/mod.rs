@@ -33,6 +33,7 @@ use self::duplicates::DuplicateTransactions;
 use self::offers::Offers;
 use self::omissions::RecentRows;
 use self::parts::PartialTransactions;
+use self::path::Route;
 use self::recent::RecentItems;
 use self::seen::SeenItems;
 use crate::data::compact::CompactItem;
@@ -52,6 +53,19 @@ pub(crate) struct Context<'a> {
     pub links: &'a mut LinkSet,
     pub topology: &'a Topology,
     pub replicas: &'a mut ReplicaStore,
+    /// That of the last live transaction. No link changes and no batch is sent while a context exists.
+    last_route: Option<Route>,
+}
+
+impl<'a> Context<'a> {
+    pub(crate) fn new(
+        env: &'a mut Environment,
+        links: &'a mut LinkSet,
+        topology: &'a Topology,
+        replicas: &'a mut ReplicaStore,
+    ) -> Self {
+        Self { env, links, topology, replicas, last_route: None }
+    }
 }
 
 /// A new notice. The node applies it, and then passes it to [`Flooder::forward_notice`] in `class`.

@@ -6,7 +6,7 @@ use zroute_table::OwnerIndex;
 use super::Context;
 use crate::config::FloodingTopology;
 use crate::data::label::NodeId;
-use crate::link::{Direction, Link};
+use crate::link::{Direction, Link, Targets};
 use crate::network::ConnectionId;
 use crate::state::Class;
 use crate::topology::SegmentId;
@@ -44,6 +44,34 @@ fn find_remote_segment(cx: &Context<'_>, link: &Link) -> Option<SegmentId> {
     cx.topology.get_graph().get_known_segment(cx.topology.get_index(peer.id)?)
 }
 
+fn is_regional(cx: &Context<'_>, origin: OwnerIndex) -> bool {
+    cx.replicas[origin].region == cx.replicas[cx.env.own_index].region
+}
+
+/// The path of a live transaction, and its targets. Most transactions of a datagram share one, so none of those visits a link.
+pub(super) struct Route {
+    pub path: Path,
+    pub targets: Targets,
+    /// Some link relays, so the targets depend on the origin's segment.
+    has_relay: bool,
+}
+
+impl Route {
+    pub(super) fn new(cx: &mut Context<'_>, path: Path) -> Self {
+        let mut has_relay = false;
+        let targets = cx.links.select_targets(cx.env.now, path.source, |connection, link| {
+            has_relay |= !link.role.relayed_segments.is_empty();
+            path.is_batch_target(connection, link)
+        });
+        Self { path, targets, has_relay }
+    }
+
+    pub(super) fn is_valid_for(&self, cx: &Context<'_>, origin: OwnerIndex, source: Option<ConnectionId>) -> bool {
+        (self.path.source, self.path.is_regional) == (source, is_regional(cx, origin))
+            && (!self.has_relay || self.path.origin_segment == cx.topology.get_graph().get_known_segment(origin))
+    }
+}
+
 impl Path {
     pub(super) fn new(
         cx: &Context<'_>,
@@ -55,8 +83,7 @@ impl Path {
         let source_peer = source.and_then(|source| cx.links.get(source)?.peer);
         let uplink_count = if class == Class::Bulk { 1 } else { UPLINK_COPIES };
         Self {
-            is_regional: origin
-                .is_some_and(|origin| cx.replicas[origin].region == cx.replicas[cx.env.own_index].region),
+            is_regional: origin.is_some_and(|origin| is_regional(cx, origin)),
             is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root)
                 || source.is_some_and(|source| cx.links.get_standby().is_provider(source)),
             is_down_only: false,
@@ -114,7 +141,7 @@ impl Path {
 
     /// Like [`Self::is_primary`], but a child that is the source counts too, so that all children share one batch.
     #[inline]
-    pub(super) fn is_batch_target(&self, connection: ConnectionId, link: &Link) -> bool {
+    fn is_batch_target(&self, connection: ConnectionId, link: &Link) -> bool {
         (self.source != Some(connection) || link.get_direction() == Some(Direction::Down))
             && self.classify_link(connection, link) == Some(Role::Primary)
     }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use zroute_table::OwnerIndex;
 
-use super::prefetch::prefetch_members;
 use super::receive::find_interested_replica;
 use super::{Context, Flooder};
 use crate::data::change::Change;
@@ -72,7 +71,10 @@ impl Flooder {
         let find_owner = |compact: CompactTransaction<'_>| find_interested_replica(cx, compact.header);
         let transactions = List::from_iter(compact.iter().filter_map(|compact| Some((find_owner(compact)?, compact))));
         if transactions.len() > 1 {
-            prefetch_members(cx, transactions.iter().map(|(index, _)| *index));
+            for &(index, _) in &transactions {
+                cx.replicas.prefetch_member(index);
+                cx.replicas.get_table().prefetch_owner(index);
+            }
             let keys = transactions.iter().flat_map(|(index, compact)| compact.iter_base_ids().map(|id| (*index, id)));
             cx.replicas.get_table().prefetch_rows(keys);
         }
@@ -82,17 +84,16 @@ impl Flooder {
             let (start, table) = (buffer.len(), cx.replicas.get_table());
             let find_row = |id: &str| Change::from(table.get_row(index, id)?).content;
             match (start < MAX_RESTORED_BYTES).then(|| compact.restore(&mut buffer, find_row)).flatten() {
-                Some(change_bytes) => restored.push(Restored { compact, range: start..buffer.len(), change_bytes }),
+                Some(change_bytes) => {
+                    self.seen.prefetch(get_checksum(&buffer));
+                    restored.push(Restored { compact, range: start..buffer.len(), change_bytes });
+                }
                 None => is_complete &= self.observe_missing_base(cx, index, compact),
             }
         }
-        // The cache misses of a short loop overlap.
-        let are_seen = List::from_iter(
-            restored.iter().map(|entry| self.seen.contains(get_checksum(&buffer[entry.range.clone()]))),
-        );
         let buffer = Bytes::from(buffer);
-        for (Restored { compact, range, change_bytes }, is_seen) in restored.into_iter().zip(are_seen) {
-            if is_seen || self.seen.contains(get_checksum(&buffer[range.clone()])) {
+        for Restored { compact, range, change_bytes } in restored {
+            if self.seen.contains(get_checksum(&buffer[range.clone()])) {
                 cx.env.counters.duplicate_items += 1;
                 continue;
             }

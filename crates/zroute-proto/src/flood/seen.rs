@@ -37,10 +37,19 @@ impl Default for SeenItems {
 }
 
 impl SeenItems {
+    fn get_home_slot(&self, checksum: u64) -> usize {
+        ((u128::from(FixedState::default().hash_one(checksum & !TAG_MASK)) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    /// Starts loading what a lookup of `checksum` reads.
+    pub(super) fn prefetch(&self, checksum: u64) {
+        zroute_sys::prefetch_address(&raw const self.slots[self.get_home_slot(checksum)]);
+    }
+
     /// Returns the index of the slot that holds `checksum`, or else of the empty one that would.
     fn find_slot(&self, checksum: u64) -> usize {
         let key = checksum & !TAG_MASK;
-        let mut index = ((u128::from(FixedState::default().hash_one(key)) * self.slots.len() as u128) >> 64) as usize;
+        let mut index = self.get_home_slot(checksum);
         while self.slots[index] != EMPTY && self.slots[index] & !TAG_MASK != key {
             index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
         }

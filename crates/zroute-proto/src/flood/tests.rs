@@ -20,7 +20,9 @@ fn receive_items(items: &[&Bytes]) -> (Fixture, Vec<ConnectionId>) {
     let Fixture { env, links, topology, replicas, .. } = &mut fixture;
     for item in items {
         assert!(
-            flooder.handle_item(&mut Context { env, links, topology, replicas }, ConnectionId(1), item, None).is_none()
+            flooder
+                .handle_item(&mut Context::new(env, links, topology, replicas), ConnectionId(1), item, None)
+                .is_none()
         );
         env.now += millis(100);
         links.flush_live_items(env, &mut network);
@@ -77,7 +79,7 @@ fn list_spaced_steps(is_in_region: bool, capacities: &[usize]) -> Vec<bool> {
     let run_step = |&capacity: &usize| {
         env.now += millis(50);
         let network = &mut CongestedNetwork { capacity };
-        flooder.send_bulk_transactions(&mut Context { env, links, topology, replicas }, network);
+        flooder.send_bulk_transactions(&mut Context::new(env, links, topology, replicas), network);
         !flooder.get_slice_interval(env.now).is_zero()
     };
     capacities.iter().map(run_step).collect()

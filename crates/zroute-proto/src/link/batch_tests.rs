@@ -33,7 +33,8 @@ fn create_items(count: u64) -> Vec<Bytes> {
 
 fn batch_item(fixture: &mut Fixture, item: &[u8], is_stop: bool, source: Option<ConnectionId>) {
     let transaction = BatchedTransaction { item, is_stop, omissions: Omissions::default() };
-    fixture.links.batch_transaction(fixture.env.now, transaction, source, |_, _| true, |_, _| {});
+    let targets = fixture.links.select_targets(fixture.env.now, source, |_, _| true);
+    fixture.links.batch_transaction(transaction, &targets, |_, _| {});
 }
 
 /// Flushes all links, and returns the items that each has sent.
@@ -90,7 +91,8 @@ fn link_gets_whole_transactions_once_for_each_request_and_while_it_needs_them() 
     fixture.links.links.get_mut(&CONNECTIONS[2]).unwrap().sender.set_whole_rows(true);
     for item in &items {
         let transaction = BatchedTransaction { item, is_stop: true, omissions: create_omissions(Omission::Route) };
-        fixture.links.batch_transaction(fixture.env.now, transaction, None, |_, _| true, |_, _| {});
+        let targets = fixture.links.select_targets(fixture.env.now, None, |_, _| true);
+        fixture.links.batch_transaction(transaction, &targets, |_, _| {});
     }
     assert_eq!(flush_items(&mut fixture), [vec![], vec![], items.clone()]);
     let mut sequences = RangeSet::default();

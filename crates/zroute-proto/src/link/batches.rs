@@ -5,6 +5,8 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::connection::Direction;
 use super::payload::{Encoding, MIN_PACKED_BYTES, PayloadBuilder, Payloads, count_payload_bytes};
 use crate::data::compact::Omissions;
@@ -16,6 +18,8 @@ use crate::wire::split_items;
 
 /// A batch of this size is flushed at once, which keeps bursts within a socket buffer.
 pub(super) const MAX_BATCH_BYTES: usize = 24 * MAX_WHOLE_ITEM_BYTES;
+/// The allocator serves this size from its thread cache.
+const INITIAL_BATCH_BYTES: usize = 1024;
 /// Links to other regions share their batches if their delays round down to the same multiple of this.
 const DELAY_STEP: Duration = millis(10);
 /// Interval at which a large batch is encoded in both forms, to choose that of the next ones.
@@ -41,6 +45,9 @@ fn get_direction(group: usize) -> Direction {
     [Direction::Up, Direction::Down].get(group).copied().unwrap_or(Direction::Across)
 }
 
+/// Indexes of open batches. They are valid until the next flush.
+pub(super) type BatchIndexes = SmallVec<[usize; GROUP_COUNT]>;
+
 /// A valid live transaction as its owner has encoded it.
 #[derive(Clone, Copy)]
 pub(crate) struct BatchedTransaction<'a> {
@@ -53,7 +60,7 @@ pub(crate) struct BatchedTransaction<'a> {
 #[derive(Debug, Default)]
 struct Transactions {
     items: Vec<u8>,
-    omissions: Vec<Omissions>,
+    omissions: SmallVec<[Omissions; 16]>,
 }
 
 /// Transactions, and the links that send them.
@@ -153,31 +160,26 @@ impl SealedBatch {
 #[derive(Debug, Default)]
 pub(super) struct Batches {
     open: Vec<OpenBatch>,
-    /// By group, the targets of the next transaction.
+    /// By group, the links of the next selection.
     targets: [Vec<ConnectionId>; GROUP_COUNT],
     encoding: Encoding,
     next_trial_at: Time,
 }
 
 impl Batches {
-    /// Adds a link to those that get the next transaction. The calls must be in ascending order of `connection`.
+    /// Adds a link to those of the next [`Self::select_batches`]. The calls must be in ascending order of `connection`.
     pub(super) fn add_target(&mut self, connection: ConnectionId, direction: Direction, flush_delay: Duration) {
         self.targets[get_group(direction, flush_delay)].push(connection);
     }
 
-    /// Appends a transaction to the batches of its targets. `on_queued` gets the direction of each, and whether it is full.
-    pub(super) fn push_transaction(
-        &mut self,
-        now: Time,
-        BatchedTransaction { item, is_stop, omissions }: BatchedTransaction<'_>,
-        source: Option<ConnectionId>,
-        mut on_queued: impl FnMut(Direction, bool),
-    ) {
+    /// Returns the indexes of the batches of the added links, for transactions from `source`. It opens those that are missing.
+    pub(super) fn select_batches(&mut self, now: Time, source: Option<ConnectionId>) -> BatchIndexes {
+        let mut indexes = BatchIndexes::new();
         for (group, targets) in self.targets.iter_mut().enumerate() {
             if targets.iter().any(|target| Some(*target) != source) {
-                let direction = get_direction(group);
                 let index = self.open.iter().position(|batch| batch.targets == *targets).unwrap_or_else(|| {
-                    let (targets, (stops, ordinary)) = (targets.clone(), Default::default());
+                    let (direction, targets, (stops, ordinary)) =
+                        (get_direction(group), targets.clone(), Default::default());
                     self.open.push(OpenBatch {
                         direction,
                         opened_at: now,
@@ -188,15 +190,24 @@ impl Batches {
                     });
                     self.open.len() - 1
                 });
-                let batch = &mut self.open[index];
-                batch.sole_source.take_if(|sole_source| Some(*sole_source) != source);
-                let transactions = if is_stop { &mut batch.stops } else { &mut batch.ordinary };
-                transactions.items = encode_into(std::mem::take(&mut transactions.items), &to_bytes(item));
-                transactions.omissions.push(omissions);
-                on_queued(direction, batch.count_bytes() >= MAX_BATCH_BYTES);
+                self.open[index].sole_source.take_if(|sole_source| Some(*sole_source) != source);
+                indexes.push(index);
             }
             targets.clear();
         }
+        indexes
+    }
+
+    /// Appends a transaction to a batch. Returns the batch's direction, and whether it is full.
+    pub(super) fn push_transaction(&mut self, index: usize, transaction: BatchedTransaction<'_>) -> (Direction, bool) {
+        let batch = &mut self.open[index];
+        let transactions = if transaction.is_stop { &mut batch.stops } else { &mut batch.ordinary };
+        if transactions.items.is_empty() {
+            transactions.items.reserve(INITIAL_BATCH_BYTES);
+        }
+        transactions.items = encode_into(std::mem::take(&mut transactions.items), &to_bytes(transaction.item));
+        transactions.omissions.push(transaction.omissions);
+        (batch.direction, batch.count_bytes() >= MAX_BATCH_BYTES)
     }
 
     /// Removes the batches in `direction` that `is_due` selects.

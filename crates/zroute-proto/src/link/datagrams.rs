@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::LinkSet;
-use super::batches::{BatchedTransaction, OpenBatch, SealedBatch};
+use super::batches::{BatchIndexes, BatchedTransaction, OpenBatch, SealedBatch};
 use super::connection::{Direction, Link};
 use super::fragments::{FRAGMENT_KIND, Reassembly};
 use super::repair::LiveReceiver;
@@ -51,6 +51,14 @@ pub(super) fn rotate_links<T>(now: Time, links: impl Iterator<Item = T>) -> Smal
     let offset = xxh3_64(&now.as_nanos().to_le_bytes()) % links.len().max(1) as u64;
     links.rotate_left(offset as usize);
     links
+}
+
+/// The result of [`LinkSet::select_targets`]. It is valid until the next flush.
+#[derive(Debug)]
+pub(crate) struct Targets {
+    batches: BatchIndexes,
+    /// These get larger batches than the others.
+    late_links: SmallVec<[(ConnectionId, Direction); 2]>,
 }
 
 /// The numbered datagrams of an ordinary or a standby link, and the timer that repairs them.
@@ -268,29 +276,42 @@ impl LinkSet {
         }
     }
 
-    /// Like [`Self::queue_item`] for a valid transaction, which joins the batches that its targets share.
+    /// Returns where the transactions from `source` wait for the links that `is_target` selects.
     ///
-    /// If `is_target` selects `source`, that link gets the transaction back in a batch with those of other sources.
-    pub(crate) fn batch_transaction(
+    /// If it selects `source`, that link gets them back in a batch with those of other sources.
+    pub(crate) fn select_targets(
         &mut self,
         now: Time,
-        transaction: BatchedTransaction<'_>,
         source: Option<ConnectionId>,
         mut is_target: impl FnMut(ConnectionId, &Link) -> bool,
-        mut on_queued: impl FnMut(Direction, bool),
-    ) {
-        let slack = self.lateness.get_peak();
-        for (&connection, link) in &mut self.links {
+    ) -> Targets {
+        let (slack, mut late_links) = (self.lateness.get_peak(), SmallVec::new());
+        for (&connection, link) in &self.links {
             let Some(direction) = link.get_direction().filter(|_| is_target(connection, link)) else { continue };
             if !link.lateness.is_reported_late(slack) {
                 self.batches.add_target(connection, direction, link.flush_delay);
             } else if source != Some(connection) && !link.lateness.is_overrun() {
-                // A late neighbor gets larger batches than the others.
-                link.sender.push_transaction(transaction);
-                on_queued(direction, false);
+                late_links.push((connection, direction));
             }
         }
-        self.batches.push_transaction(now, transaction, source, on_queued);
+        Targets { batches: self.batches.select_batches(now, source), late_links }
+    }
+
+    /// Like [`Self::queue_item`] for a valid transaction, which joins the batches that its targets share.
+    pub(crate) fn batch_transaction(
+        &mut self,
+        transaction: BatchedTransaction<'_>,
+        targets: &Targets,
+        mut on_queued: impl FnMut(Direction, bool),
+    ) {
+        for &(connection, direction) in &targets.late_links {
+            self.links.entry(connection).and_modify(|link| link.sender.push_transaction(transaction));
+            on_queued(direction, false);
+        }
+        for &index in &targets.batches {
+            let (direction, is_full) = self.batches.push_transaction(index, transaction);
+            on_queued(direction, is_full);
+        }
     }
 
     /// Sends `items` on one link with the next flush.

@@ -42,7 +42,7 @@ use self::batches::Batches;
 use self::congestion::InputRate;
 use self::connection::{Adjacency, CrossRole};
 pub(crate) use self::connection::{Direction, Link, SLOW_RTT};
-pub(crate) use self::datagrams::get_flush_timer;
+pub(crate) use self::datagrams::{Targets, get_flush_timer};
 use self::lateness::OwnLateness;
 pub(crate) use self::messages::BYTES_PER_WORK_UNIT;
 use self::messages::OutgoingMessage;

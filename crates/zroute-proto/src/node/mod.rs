@@ -214,7 +214,7 @@ impl Node {
 
     fn with_flooder<T>(&mut self, call: impl FnOnce(&mut Flooder, &mut flood::Context<'_>) -> T) -> T {
         let Self { flooder, env, links, topology, replicas, .. } = self;
-        call(flooder, &mut flood::Context { env, links, topology, replicas })
+        call(flooder, &mut flood::Context::new(env, links, topology, replicas))
     }
 
     fn with_sync<T>(&mut self, call: impl FnOnce(&mut Synchronizer, &mut sync::Context<'_>) -> T) -> T {
