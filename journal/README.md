@@ -18,6 +18,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [random-relays](design/random-relays.md) | Hubs with standby links, against random relays |
 | [shared-batches](design/shared-batches.md) | One encoded batch for many links, and what 0.4.0 costs beside 0.3.0 |
 | [failover](design/failover.md) | Standby links, probes and reported lateness for a region whose hubs stop |
+| [compact-items](design/compact-items.md) | Deltas, the compact form of live transactions, and the batch timers |
+| [input-queue](design/input-queue.md) | Why data does not wait in user space |
 | [slow-neighbors](design/slow-neighbors.md) | Bypassing a neighbor that is slow or does not serve |
 | [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
 | [overload](design/overload.md) | Why the fleet collapsed under overload |

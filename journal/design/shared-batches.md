@@ -56,7 +56,7 @@ That meets 1.06, but for 10% more CPU time, so the default stays. Try 5,000 next
 
 ## Not built
 
-Load above capacity was not measured. All sizes below are estimates.
+[Compact items](compact-items.md) came later. Load above capacity was not measured. All sizes below are estimates.
 
 | Option | What is known |
 | --- | --- |
