@@ -50,7 +50,7 @@ zroute-lab run --lookup-rate 500 --seed 8811 --nodes 56 --regions iad,sjc,gru,fr
   Selecting links once for each datagram removed two functions that had 5% of the hub's samples.
 - The lab gains few bytes at 20,000/s, presumably because it merges a busy owner's changes into transactions with stops, which omit nothing.
 - **Both builds fail at 60,000/s,** with stale tables and some route flaps, while the machine is 75 to 80% busy and 8 to 18% of the emulated packets are late. The cause is not traced. Release 0.3.0 took 0.3 to 0.6 s, but
-  with the default limit of 10,000 changes/s for each owner. The suspect is the bulk class, which carries most changes of an owner above `OWNER_LIVE_RATE`.
+  with the default limit of 10,000 changes/s for each owner. The suspect is the bulk class, which carries most changes of an owner above `OWNER_LIVE_RATE`: its transport yields to delay. The simulator, which has no such transport, carried 30,000/s among six nodes in 135 ms.
 - The hub's profile is flat: copies 6%, allocation 7%, decoding and restoration about 8%, and no other function above 2.3%. It exchanges packets with 34 regions of one server, so much of its excess over a leaf is for each packet and wake-up.
 - **4 kB across regions for 3,000 agents at 2,000/s is out of reach,** by calculation. There are 68 copies, in 0.43 packets each. Their 83 bytes of IP, Noise and datagram headers alone make 2.4 kB, origins and times 1 kB, and the changes 2.2 kB.
 
