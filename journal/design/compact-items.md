@@ -49,8 +49,10 @@ zroute-lab run --lookup-rate 500 --seed 8811 --nodes 56 --regions iad,sjc,gru,fr
 - **The changes were timed together.** Only the timers move the p99. The compact form alone took the bytes of single-row writes among 7 regions from 838 to 315, and with `--new-ids` from 750 to 616, on a busy machine.
   Selecting links once for each datagram removed two functions that had 5% of the hub's samples.
 - The lab gains few bytes at 20,000/s, presumably because it merges a busy owner's changes into transactions with stops, which omit nothing.
-- **Both builds fail at 60,000/s,** with stale tables and some route flaps, while the machine is 75 to 80% busy and 8 to 18% of the emulated packets are late. The cause is not traced. Release 0.3.0 took 0.3 to 0.6 s, but
-  with the default limit of 10,000 changes/s for each owner. The suspect is the bulk class, which carries most changes of an owner above `OWNER_LIVE_RATE`: its transport yields to delay. The simulator, which has no such transport, carried 30,000/s among six nodes in 135 ms.
+- **Both builds fail at 60,000/s,** with stale tables and some route flaps. Release 0.3.0 took 0.3 to 0.6 s, but with the default limit of 10,000 changes/s for each owner.
+  Three later runs, with the cheaper writes and merges of other changes, took 0.9 to 3.6 s without a stale table, and 0.3 to 0.6 s at 40,000/s. The machine was 68 to 79% busy, and 12 to 21% of the emulated packets were late.
+  Sync is not the cause: under 15,000 of 44 million changes were merged. Nor is `OWNER_LIVE_RATE`: eight times that gave 2.5 to 3.3 s. Half of all bytes were in messages, so the bulk class remains a suspect.
+- With the new timers, `overloaded_processors_delay_only_ordinary_changes` had a stop of 2.05 s, and one of two other seeds 3.7 s. Nodes changed their parents up to 74 times a second, each with a replay. It passed after the [failover](failover.md) changes that followed.
 - The hub's profile is flat: copies 6%, allocation 7%, decoding and restoration about 8%, and no other function above 2.3%. It exchanges packets with 34 regions of one server, so much of its excess over a leaf is for each packet and wake-up.
 - **4 kB across regions for 3,000 agents at 2,000/s is out of reach,** by calculation. There are 68 copies, in 0.43 packets each. Their 83 bytes of IP, Noise and datagram headers alone make 2.4 kB, origins and times 1 kB, and the changes 2.2 kB.
 
