@@ -41,6 +41,7 @@ Each row is one run of 1,500 agents, on other hosts. **The changes in a row were
 | A fixed low rate of records for each node | A cold start needs four of each, and the budget would still be empty at the next real failure. A limit that follows the fleet's rate ends with the overload |
 | Closing surplus links early, and publishing that later | Maps route queries over closed links for as long as the records wait. That was why links had been kept until a node was ready |
 | Waiting three times the churn delay before a close | With the longer delays, 21 links stayed for over a minute, and their silences were most of the records |
+| Delisting every link before it closes | After the outage of a region of 38 hosts on 10 Mbit/s, links were delisted and listed again, and each of those records crossed 143 links. They outlasted the simulator's 6 s in 5 of 8 builds. A link between ready nodes now closes at once unless a storm delays records |
 | Keeping a joiner's first uplinks | By calculation, only 3 of the 21 links were earlier uplinks, and early choices make stars |
 | Replying to a heartbeat request only with a time that is 1 s newer | A member behind a partial cut would lag 1 s more at each hop |
 
@@ -48,9 +49,11 @@ Each row is one run of 1,500 agents, on other hosts. **The changes in a row were
 
 - **The profile would name the cause.** It showed where a saturated thread is, and not why. Counts for each kind of message did.
 - **The start was the problem.** The first fix converged, and the load of the rows then caused the same state. Initial rows had travelled as stops, without flow control.
+- **A budget may run into debt without a bound.** Each removal runs two passes outside their timers, so 200 of them would have postponed deaths by 35 s. A review found that.
 
 ## What remains
 
 - While a few members are late at their source, every node requests them from every neighbor: 50 packets a second, a third of its packets.
 - A cold start still floods 800 records a second for 10 s, and takes 19 times its limit. Records that stay within their region would remove most of that.
+- Under overload, a hub takes over 6.9 s to ask all its links for heartbeats, so it may count as dead a member that only one neighbor hears. Not reproduced.
 - The simulator has no test of this collapse. It appeared only with over a thousand agents.

@@ -45,6 +45,8 @@ use crate::{flood, lifecycle, propagation, sync, topology, writer};
 
 /// Sustained interval between two runs of a task that visits every member, for each member. A visit takes up to 0.5 µs.
 const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(60);
+/// A death is noticed this much later at most, which leaves it within its bound.
+const MAX_PASS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A task that yields to late input still runs at this interval.
 const YIELDING_TASK_INTERVAL: Duration = Duration::from_millis(1000);
@@ -146,11 +148,8 @@ impl Node {
 
     /// Charges the task of `timer` for a visit of every member.
     fn charge_member_pass(&mut self, timer: Timer) {
-        self.env.timers.charge_run(
-            timer,
-            self.env.now,
-            PASS_INTERVAL_PER_MEMBER * self.topology.count_members() as u32,
-        );
+        let interval = MAX_PASS_INTERVAL.min(PASS_INTERVAL_PER_MEMBER * self.topology.count_members() as u32);
+        self.env.timers.charge_run(timer, self.env.now, interval);
     }
 
     fn run_sync(&mut self, timer: Timer, task: impl FnOnce(&mut Synchronizer, &mut sync::Context<'_>)) {

@@ -83,7 +83,8 @@ impl RecordPacing {
         self.peak_joiner_count
     }
 
-    fn get_storm_delay(&self, now: Time) -> Duration {
+    /// Returns how far apart a node's records are while the fleet exceeds its sustained rate.
+    pub(super) fn get_storm_delay(&self, now: Time) -> Duration {
         self.storm_ends_at.saturating_sub(now)
     }
 

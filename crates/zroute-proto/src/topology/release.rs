@@ -1,7 +1,7 @@
 //! The end of links that neither neighbor needs.
 //!
-//! Such a link first leaves both link records, and closes only then. So no map routes a message over a closed link, however
-//! long pacing delays those records.
+//! No map may route messages over a closed link for long. So where pacing can delay a record for seconds, during a start or a
+//! storm of records, a link first leaves both records and closes only then.
 
 use std::time::Duration;
 
@@ -45,6 +45,13 @@ impl Topology {
         (cx.state.get_phase() == Phase::Ready || has_joined_tree) && listed_count >= selected.len().min(HUB_COUNT)
     }
 
+    /// Returns whether this node and `neighbor` would each publish the end of their link at once.
+    fn has_prompt_withdrawals(&self, cx: &Context<'_>, neighbor: NodeId) -> bool {
+        cx.state.get_phase() == Phase::Ready
+            && self.members.get(neighbor).is_some_and(|member| member.record.is_ready && !member.record.is_provisional)
+            && self.own_record.pacing.get_storm_delay(cx.env.now).is_zero()
+    }
+
     pub(super) fn close_unneeded_links(&mut self, cx: &mut Context<'_>, selected: &[NodeId]) {
         let (now, can_release_links) = (cx.env.now, self.can_release_links(cx, selected));
         let mut is_record_outdated = cx.links.set_selected(selected);
@@ -71,7 +78,8 @@ impl Topology {
             let (is_released, is_listed) =
                 (is_released(&cx.links[connection], now), self.is_link_listed(cx.env.id, peer.id));
             is_record_outdated |= is_adjacent && is_released == is_listed;
-            if is_released && !(is_adjacent && (is_listed || self.is_link_listed(peer.id, cx.env.id))) {
+            let is_in_map = is_adjacent && (is_listed || self.is_link_listed(peer.id, cx.env.id));
+            if is_released && (!is_in_map || self.has_prompt_withdrawals(cx, peer.id)) {
                 cx.links.close_link(cx.env, connection);
             }
         }
@@ -100,6 +108,8 @@ mod tests {
             |name: &&str| RecordLink { id: NodeId::from_name(name), rtt_ms: 0, is_working: true, is_selected: false };
         entry.record.links.extend(neighbors.iter().map(create_link));
         entry.record.links.sort_by_key(|link| link.id);
+        // The records of a starting node are paced.
+        entry.record.is_ready = false;
         topology.replace_entry(env, index, entry);
         topology.update_graph(env);
     }
@@ -157,6 +167,14 @@ mod tests {
             assert!(!run_selection(&mut fixture, Duration::ZERO), "the link is open although no record lists it");
             assert!(!fixture.links.get_adjacencies().contains_key(&NodeId::from_name("peer")));
         }
+    }
+
+    #[test]
+    fn released_link_to_a_ready_neighbor_closes_at_once() {
+        let mut fixture = create_released_link();
+        let index = fixture.topology.get_index(NodeId::from_name("peer")).unwrap();
+        std::sync::Arc::make_mut(&mut fixture.topology.members[index].record).is_ready = true;
+        assert!(!run_selection(&mut fixture, Duration::ZERO));
     }
 
     #[test]
