@@ -65,3 +65,28 @@ These limits remain, and none was reproduced:
 - In a storm, a record lists a silent link to a live neighbor for up to 5 ms × the number of members, or twice that while the storm lasts. Routed messages can take that link meanwhile.
 - A death, a removal or a new member reaches the stored contacts up to 2 ms × the number of members late.
 - The liveness interval adds to the 14 s in which a hung agent's table becomes stale after a death. It exceeds the remaining second from 16,667 members on.
+
+## From bb6c684e to a2b7f369, and the compact form
+
+A second reviewer, who also wrote none of these changes, read the diff and ran nothing. No fault test has changed its limits, timing, workload or seed.
+The verdicts above cover every other row of [failover.md](failover.md), [apply.md](apply.md), [bulk.md](bulk.md) and [control-plane-damping.md](control-plane-damping.md).
+
+| Test | Verdict | Reason |
+| --- | --- | --- |
+| The two earlier unit tests of `topology/release.rs` | Accepted, with a gap | The redesign closes a link to a ready neighbor at once, which forbids their setup. Their assertions are the same, and the new test asserts that close. But they now reach the wait only through a starting neighbor |
+| `hosts_that_lose_only_their_own_region_stay_routed_through_few_links` | Unchanged | The system was changed for its failure |
+| `starved_hubs_delay_changes_despite_backlog_reports.py --bulk` | Stricter | It must pass, with the same script and limit |
+| `flood/{tests,delta_tests}.rs`, `link/batch_tests.rs` (unlisted) | Accepted | A constructor, and a selection of targets before each transaction. The values and assertions are the same |
+| `wire-4.txt` | Accepted, with a gap | The two hellos and the fetch replies have changed with their unreleased formats, and `VerbatimNack` and a compact item are new. No record is gone, and no golden file of the log has changed |
+| The test of the replay ring in `flood/recent.rs` | Accepted | 5,000 items no longer overflow the ring. With 20,000 it still asserts the exact items that remain |
+| `expand_pack` and the hello of `bad_input/fixture.rs` | Accepted | Without the expansion, an assertion that an item was not forwarded could not fail. A transaction that it cannot restore panics, so none is overlooked. Its neighbors ask for whole rows; `flood/delta_tests.rs` covers deltas, also an invalid one |
+| `decode_items` of `link/sender_tests.rs` | Accepted | It skips deltas, which `batch_tests.rs` relies on. Whole transactions are compared as before |
+| `bad_input/{sequences,generator}.rs` | Accepted | Every former kind of step and datagram remains, beside damaged compact items and `VerbatimNack` |
+| `FaultyOwner` | Accepted | It selects the same transaction and sends the same invalid content, with a matching checksum. Without the change its compact items would stay valid. It panics if the replacement does not fit |
+
+The gaps:
+
+- No unit test fails if `has_prompt_withdrawals` ignores a storm of records, the node's own phase or a provisional record. The storm is a case for which the wait exists. The two earlier tests should also run with a ready neighbor during a storm.
+- The golden compact item has only whole rows, and the tests of deltas are round trips. So a change of a delta's encoding in both the writer and the reader fails no test. A record with each `Omission` would pin it.
+
+a2b7f369 outdates two findings on the damping above. Outside a storm, a link between ready nodes now closes while records list it. The liveness interval is at most 500 ms, so it no longer exceeds the remaining second.
