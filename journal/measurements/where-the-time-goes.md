@@ -52,3 +52,7 @@ No lookup showed a version going backward, an undone stop or a row that nobody w
 **The machines were busy, with work that their own lateness had caused.** A live change took about 6 µs. A merge took about 200 µs, since the server, the requester
 and the checkpoint each scanned the owner's rows. A node that fell behind lost its live input, fetched instead, and so stayed behind. During the rows from all owners, the
 transactions themselves took 2.2 of an agent's 13% of a core. Passes over 3,000 open fetches and overdue stops took 3.1, and merges of rows that were only queued most of the rest.
+
+## Run 3: a2b7f369 beside 0.3.0
+
+**The question.** Do the cheaper changes, the throttled fetches and the priority of live input end that state, and how does the result compare with 0.3.0 on the same hosts?
