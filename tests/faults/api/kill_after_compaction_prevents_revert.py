@@ -13,9 +13,9 @@ import ctypes
 import os
 import secrets
 import signal
-from pathlib import Path
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from inspection import list_thread_names
 from lifecycle import restart_node
 
 PTRACE_ATTACH = 16
@@ -25,9 +25,7 @@ with Fleet(1) as fleet:
     (owner,) = fleet.nodes
     to_version = owner.commit_changes([make_upsert("web-0", "web")])
     pid = owner.process.pid
-    (thread_id,) = (
-        int(path.parent.name) for path in Path(f"/proc/{pid}/task").glob("*/comm") if path.read_text() == "history\n"
-    )
+    (thread_id,) = (thread_id for thread_id, name in list_thread_names(pid).items() if name == "history")
     if not IS_CONTROL:
         assert ctypes.CDLL(None).ptrace(PTRACE_ATTACH, thread_id, None, None) == 0, "ptrace cannot stop the thread"
         os.waitpid(thread_id, WAIT_ALL_THREADS)

@@ -11,9 +11,9 @@ Expected: the peer has no route 4 s after the first lease has ended.
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from inspection import list_thread_names
 
 ROW_COUNT = 60_000
 DELAY_MS = int(sys.argv[sys.argv.index("--delay-ms") + 1]) if "--delay-ms" in sys.argv else 1 if IS_CONTROL else 200
@@ -28,8 +28,7 @@ with Fleet(2) as fleet:
     owner, peer = fleet.nodes
     owner.commit_changes([make_upsert(f"web-{index}", "web", ttl_seconds=10) for index in range(ROW_COUNT)])
     wait_until(lambda: count_routes() == ROW_COUNT, 8, "the routes arrive")
-    threads = Path(f"/proc/{owner.process.pid}/task").iterdir()
-    thread_id = next(thread.name for thread in threads if (thread / "comm").read_text().strip() == "log")
+    thread_id = next(str(thread) for thread, name in list_thread_names(owner.process.pid).items() if name == "log")
     options = ["-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync"]
     injection = f"inject=fsync,fdatasync:delay_enter={DELAY_MS}ms"
     tracer = subprocess.Popen(["strace", *options, "-e", injection, "-p", thread_id])

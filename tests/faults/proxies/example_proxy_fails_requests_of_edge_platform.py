@@ -104,9 +104,14 @@ def suspend_repeatedly() -> None:
 def check_share(app: str, indexes: list[int], expected: float) -> None:
     start_time = time.monotonic()
     time.sleep(PHASE_SECONDS)
-    bodies = [response.body for response in responses[app][:] if response.start_time > start_time]
+
+    def list_bodies() -> list[str]:
+        return [response.body for response in responses[app][:] if response.start_time > start_time]
+
+    wait_until(lambda: len(list_bodies()) >= 500, 30, "the phase has 500 requests")
+    bodies = list_bodies()
     share = sum(body in map(get_address, indexes) for body in bodies) / len(bodies)
-    if abs(share - expected) > 5 * (expected * (1 - expected) / len(bodies)) ** 0.5 or len(bodies) < 500:
+    if abs(share - expected) > 5 * (expected * (1 - expected) / len(bodies)) ** 0.5:
         problems.append(f"instances {indexes} got {share:.1%} of {len(bodies)} requests, expected {expected:.1%}")
 
 

@@ -1,5 +1,6 @@
 """Reads the state of an agent from its API, its files and /proc."""
 
+import contextlib
 import json
 from collections.abc import Iterable
 from pathlib import Path
@@ -70,3 +71,12 @@ def get_private_memory_mib(node: Node) -> int:
 
 def get_cpu_seconds(node: Node) -> float:
     return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13])) / 100
+
+
+def list_thread_names(process_id: int) -> dict[int, str]:
+    """Return the names of a process's threads by their ids. An agent has threads that end within milliseconds."""
+    names = {}
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            names[int(task.name)] = (task / "comm").read_text().strip()
+    return names

@@ -2,9 +2,9 @@
 
 import subprocess
 import time
-from pathlib import Path
 
 from harness import IS_CONTROL, Node, wait_until
+from inspection import list_thread_names
 
 
 def wait_for_writes(node: Node, timeout_s: float = 40) -> float:
@@ -44,9 +44,8 @@ def restart_with_pause(node: Node, pause_s: float) -> None:
     node.kill()
     log_size = node.log_path.stat().st_size
     node.start()
-    tasks = Path(f"/proc/{node.process.pid}/task")
     # The lookup threads start directly before the restore.
-    while not any("dns" in (task / "comm").read_text() for task in tasks.iterdir()):
+    while not any("dns" in name for name in list_thread_names(node.process.pid).values()):
         assert node.is_running(), f"{node.name} has exited"
     time.sleep(0.005)
     if IS_CONTROL:

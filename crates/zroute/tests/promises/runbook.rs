@@ -137,14 +137,21 @@ async fn bad_update_is_traced_muted_and_corrected() -> Result<()> {
     harness.put_row(owner, "not_a_label", State::Running).await.unwrap_err();
     harness.run_cli(owner, "quarantine --samples").assert_output(0, "not_a_label");
 
-    // A faulty orchestrator keeps writing valid but wrong rows.
-    let client = harness.get_agent(owner).client.clone();
-    let faulty_writer = tokio::spawn(async move {
-        for port in (1..=u16::MAX).cycle() {
-            let row = zroute_client::Row::new("wrong", "web", ([192, 0, 2, 1], port).into());
-            client.put_instance(&row).await.unwrap();
-        }
-    });
+    // A faulty orchestrator keeps writing valid but wrong rows. With one request at a time, a slow disk would hide it in the load.
+    const WRITER_COUNT: u16 = 16;
+    let (stop_sender, stop_receiver) = tokio::sync::watch::channel(false);
+    let mut faulty_writers = tokio::task::JoinSet::new();
+    for first_port in 1..=WRITER_COUNT {
+        let (client, is_stopped) = (harness.get_agent(owner).client.clone(), stop_receiver.clone());
+        faulty_writers.spawn(async move {
+            let ports = (first_port..=u16::MAX).step_by(WRITER_COUNT.into()).cycle();
+            for port in ports.take_while(|_| !*is_stopped.borrow()) {
+                let row = zroute_client::Row::new("wrong", "web", ([192, 0, 2, 1], port).into());
+                client.put_instance(&row).await.unwrap();
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        });
+    }
     harness.wait_for_routes(&NODES, "web", &["wrong"], PROPAGATION_LIMIT).await?;
     harness.run_cli("nrt-1", "top").assert_output(0, "SHARE iad-1");
     harness.set_affected_nodes(&[owner]);
@@ -156,7 +163,8 @@ async fn bad_update_is_traced_muted_and_corrected() -> Result<()> {
     restart_service(&harness, "nrt-1").await?;
     assert!(harness.lookup_ids("nrt-1", "web")?.is_empty(), "the restart undid the mute");
 
-    faulty_writer.abort();
+    stop_sender.send(true)?;
+    faulty_writers.join_all().await;
     harness.wait_for_writes().await?;
     harness.run_cli(owner, "delete wrong").assert_output(0, "Deleted 1 instance");
     for node in &others {

@@ -192,8 +192,9 @@ mod tests {
             for (app_hash, key, choice) in operations {
                 let row = UnroutedRow { app_hash, key: Key(key), offset: 0 };
                 if choice == 0 {
-                    let moved = UnroutedRow { offset: 1, ..row };
-                    prop_assert_eq!(rows.move_row(row, 1), expected.remove(&row) && expected.insert(moved));
+                    let is_present = expected.remove(&row);
+                    expected.extend(is_present.then_some(UnroutedRow { offset: 1, ..row }));
+                    prop_assert_eq!(rows.move_row(row, 1), is_present);
                 } else {
                     rows.set_presence(row, choice % 2 == 0);
                     if choice % 2 == 0 { expected.insert(row) } else { expected.remove(&row) };

@@ -1,0 +1,8 @@
+# Tests that failed on a machine with half of its time stolen
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `runbook::bad_update_is_traced_muted_and_corrected` | The faulty orchestrator has 16 writers, each with at most 100 writes a second, and they end before the delete | Its one writer made 21 writes a second, less than the variation of the background load, so it was not the top owner |
+| K781 | A phase waits for its 500 requests | It had 379, which counted as a violation. The bounds on the shares are unchanged |
+| K510, and two other scripts that search a thread by name | They skip threads that have ended | A start now has threads that end within milliseconds |
+| `buffered_set_matches_a_plain_set` | The model reports whether the moved row was present | It also required the destination to be absent, so a second move of one key failed at random |
