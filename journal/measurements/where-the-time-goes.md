@@ -56,3 +56,32 @@ transactions themselves took 2.2 of an agent's 13% of a core. Passes over 3,000 
 ## Run 3: a2b7f369 beside 0.3.0
 
 **The question.** Do the cheaper changes, the throttled fetches and the priority of live input end that state, and how does the result compare with 0.3.0 on the same hosts?
+
+Loads and faults ran apart, each on 3,000 new agents. Five of 80 hosts left no result under the loads. The worst host lost 60 to 70% of its time to the hypervisor.
+
+| Event | Limit, s | Half | 90% | Last | Thread of the first 90% | Their hosts busy | Notes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 1.3 | 22.2 | 23.5 | 25.8 | 7 / 2 / 25 / 66 | 52% | 33.9 s in the run with faults |
+| Changes at 2,000/s; the typical one took 0.183 | 0.14 | 0.173 | 0.226 | 0.90 | 3 / 1 / 4 / 92 | 33% | 4.3% of a core and 88 MiB for each agent |
+| 100,000 rows from one owner | 0.6 | 2.06 | 2.93 | 7.7 | 8 / 3 / 26 / 63 | 64% | The last 1% had 43% stolen |
+| 100,000 rows from all owners | 0.6 | 4.3 | 6.8 | 43 | 10 / 2 / 37 / 51 | 74% | The last 1% had 37% stolen. The fleet recovered |
+| 10,000 changes/s | 0.14 | 6.5 | 21.9 | Never | 8 / 1 / 33 / 57 | 67% | The fleet did not recover |
+| 20,000 changes/s | 0.14 | Never | Never | Never | 12 / 1 / 63 / 23 | 87% | Follows the previous row |
+| Both hubs of iad starved | 0.14 | 0.177 | 0.373 | 17.9 | | | The last 1% had 61% stolen |
+| 270 of iad's 300 paused | 0.14 | 0.161 | 0.305 | 6.3 | | | |
+| Those resumed | 0.14 | 0.294 | 0.79 | 16.8 | | | |
+| 100 start without tables | 1.0 | 16.7 | 17.3 | 20.7 | 9 / 2 / 12 / 77 | | Slower than in run 2. The wait is untraced |
+| syd heals, inside | 1.1 | 10.2 | 12.1 | 13.8 | 11 / 1 / 50 / 38 | 79% | 58 MB entered the region, for 1.25 MB of changes |
+| 192 of fra's 240 restart | 0.9 | 13.6 | 14.0 | 14.7 | 10 / 2 / 63 / 26 | 88% | |
+
+After the faults all tables were equal. After the loads they differed, since the backlog never drained (K862). No lookup showed a version going backward, an undone stop or a row that nobody wrote.
+
+**0.3.0** ran later on the same hosts, so the stolen time differs. Its run with loads left no result within the time limit, and five hosts were missing from its run with faults.
+It took 26.3 s for the cold start, 7.3 s for the starts without tables, 7.5 s for the heal and 12.3 s for the restarts: **it is faster in the last three.**
+With starved hubs its 99th percentile was 1,037 ms, against 789 ms.
+
+**The answer is no for sustained load, and yes for a heal and for one burst.** A wrong guess was that priority for live input would suffice.
+At 10,000 changes/s the threads computed for only 8% of the time, but 37 agents share 8 cores, and a third of the time was a wait for a core. No function of the agent has over 2.3% of the profile.
+
+**What stands in the way.** A merge of a small difference still scans the owner's rows three times, so a node that has fallen behind pays about 30 times as much for each change as one that has not.
+Until catching up costs about what the missed changes cost, the backlog cannot drain near capacity.
