@@ -43,38 +43,53 @@ impl FaultyOwner {
         header.owner == self.owner && self.target.get_or_insert(*header) == header
     }
 
-    fn rewrite_compact_item(&mut self, item: &[u8]) -> Bytes {
+    /// Returns several items if the replacement makes `item` too long for one.
+    fn rewrite_compact_item(&mut self, item: &[u8]) -> Vec<Bytes> {
         let mut compact = CompactItem::default();
         compact.decode(item).expect("a node's own compact item is valid");
         let replacements = Vec::from_iter(compact.iter().map(|transaction| {
             self.is_target(transaction.header).then(|| encode_invalid_transaction(transaction.header))
         }));
+        let mut items = Vec::new();
         let mut writer = CompactWriter::default();
         for (transaction, replacement) in compact.iter().zip(&replacements) {
-            let is_written = match replacement {
+            let push_to = |writer: &mut CompactWriter| match replacement {
                 Some(replacement) => writer.push_whole_item(replacement),
                 None => writer.push_transaction(transaction.header, transaction.checksum, transaction.iter_changes()),
             };
-            assert!(is_written, "the rewritten item exceeds a datagram");
+            if !push_to(&mut writer) {
+                items.push(Bytes::copy_from_slice(writer.get_item()));
+                writer = CompactWriter::default();
+                if !push_to(&mut writer) {
+                    items.push(replacement.clone().expect("an unchanged transaction fits into an empty item"));
+                    writer = CompactWriter::default();
+                }
+            }
         }
-        Bytes::copy_from_slice(writer.get_item())
+        items.push(Bytes::copy_from_slice(writer.get_item()));
+        items.retain(|item| item.as_ref() != [COMPACT_KIND]);
+        items
+    }
+
+    fn rewrite_item(&mut self, item: Bytes) -> Vec<Bytes> {
+        if item.first() == Some(&PACK_KIND) {
+            vec![pack_items(&self.rewrite_items(&unpack_items(&item).expect("a node's own pack is valid")))]
+        } else if item.first() == Some(&COMPACT_KIND) {
+            self.rewrite_compact_item(&item)
+        } else if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
+            && self.is_target(&header)
+        {
+            vec![encode_invalid_transaction(&header)]
+        } else {
+            vec![item]
+        }
     }
 
     fn rewrite_items(&mut self, items: &[u8]) -> Vec<u8> {
-        let mut rewritten_items = Vec::new();
-        for item in split_items(items).flatten() {
-            let mut item = Bytes::copy_from_slice(item);
-            if item.first() == Some(&PACK_KIND) {
-                item = pack_items(&self.rewrite_items(&unpack_items(&item).expect("a node's own pack is valid")));
-            } else if item.first() == Some(&COMPACT_KIND) {
-                item = self.rewrite_compact_item(&item);
-            } else if let Ok(SealedTransaction { header, .. }) = SealedTransaction::decode(item.clone())
-                && self.is_target(&header)
-            {
-                item = encode_invalid_transaction(&header);
-            }
-            rewritten_items.extend(postcard::to_stdvec(item.as_ref()).expect("a slice has an encoding"));
-        }
-        rewritten_items
+        split_items(items)
+            .flatten()
+            .flat_map(|item| self.rewrite_item(Bytes::copy_from_slice(item)))
+            .flat_map(|item| postcard::to_stdvec(item.as_ref()).expect("a slice has an encoding"))
+            .collect()
     }
 }
