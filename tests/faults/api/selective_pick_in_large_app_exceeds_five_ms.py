@@ -9,7 +9,7 @@ Got: more, and since 0.4.0 only with --largest or --rewrite.
 write.
 """
 
-# case: fixed timed K78
+# case: fixed exclusive K78
 # case: open timed K78 -- --largest
 # case: open timed K78 -- --rewrite
 
