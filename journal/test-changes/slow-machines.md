@@ -6,4 +6,4 @@
 | K781 | A phase waits for its 500 requests | It had 379, which counted as a violation. The bounds on the shares are unchanged |
 | K510, and two other scripts that search a thread by name | They skip threads that have ended | A start now has threads that end within milliseconds |
 | `buffered_set_matches_a_plain_set` | The model reports whether the moved row was present | It also required the destination to be absent, so a second move of one key failed at random |
-| K78, with 100,000 rows | It runs alone, with the same limit | Its scan took 5.16 ms of CPU time beside 15 other cases, which share the memory bus and the cores' second threads |
+| K78, with 100,000 rows | It is an open bug again | The filter takes 4.7 to 5.2 ms against a limit of 5, and took 2.3 to 4.1 ms when it was marked fixed. The cause is untraced. A wrong guess was the load of other cases: alone it took 5.21 ms |
