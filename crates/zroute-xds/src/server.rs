@@ -41,7 +41,8 @@ pub struct XdsServer {
 }
 
 impl XdsServer {
-    /// Serves `table` over plain-text gRPC on `listener`. Endpoints are withheld until the table is fresh.
+    /// Serves `table` over plain-text gRPC on `listener`. Endpoints are withheld until `table` is published.
+    /// After that, a stale table gives its last known routes.
     pub fn start(listener: std::net::TcpListener, table: LastKnownReader) -> io::Result<Self> {
         let address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
