@@ -1,0 +1,71 @@
+//! One large change by all owners, with lookups during it.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use super::Benchmark;
+use super::latencies::{INFINITE_US, Latencies, summarize_latencies};
+use crate::fleet::Node;
+use crate::usage::Snapshot;
+use crate::workload::{Row, Workload};
+
+const LOOKUP_NODE_STRIDE: usize = 9;
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
+const LOOKUP_WARMUP_TIME: Duration = Duration::from_millis(200);
+
+impl Benchmark {
+    /// Runs `action` while every [`LOOKUP_NODE_STRIDE`]th node serves sequential lookups of the apps of `rows`.
+    fn measure_lookups<T>(&self, rows: &[Row], action: impl FnOnce() -> T) -> Result<(T, Latencies)> {
+        let is_finished = AtomicBool::new(false);
+        let run_lookups = |node: &Node| -> Result<Vec<u64>> {
+            let mut client = self.adapter.create_client(node)?;
+            client.look_up_app(&rows[0].app)?;
+            let mut latencies_us = Vec::new();
+            for row in rows.iter().cycle().take_while(|_| !is_finished.load(Relaxed)) {
+                let start_time = Instant::now();
+                let result = client.look_up_app(&row.app);
+                latencies_us.push(result.map_or(INFINITE_US, |()| start_time.elapsed().as_micros() as u64));
+                thread::sleep(LOOKUP_INTERVAL);
+            }
+            Ok(latencies_us)
+        };
+        thread::scope(|scope| {
+            let nodes = self.fleet.nodes.iter().step_by(LOOKUP_NODE_STRIDE);
+            let threads: Vec<_> = nodes.map(|node| scope.spawn(|| run_lookups(node))).collect();
+            thread::sleep(LOOKUP_WARMUP_TIME);
+            let result = action();
+            is_finished.store(true, Relaxed);
+            let latencies_us = threads.into_iter().map(|thread| thread.join().expect("a lookup thread has panicked"));
+            Ok((result, summarize_latencies(latencies_us.collect::<Result<Vec<_>>>()?.concat())))
+        })
+    }
+
+    pub(super) fn run_bulk(&self, workload: &mut Workload, row_count: usize) -> Result<()> {
+        ensure!(
+            (1..=workload.rows.len()).contains(&row_count),
+            "the bulk change has {row_count} rows; expected 1 to --rows"
+        );
+        let rows: Vec<Row> = (0..row_count).map(|_| workload.generate_change()).collect();
+        let snapshot = Snapshot::capture(&self.fleet)?;
+        let (converged_seconds, lookup_ms) = self.measure_lookups(&workload.rows, || {
+            let start_time = Instant::now();
+            self.write_batches(&rows);
+            self.measure_convergence(workload, start_time)
+        })?;
+        let result = json!({
+            "phase": "bulk",
+            "rows": row_count,
+            "converged_seconds": converged_seconds,
+            "lookup_ms": lookup_ms,
+            "usage": snapshot.measure_usage(&self.fleet)?,
+            "missing_member_count": self.count_missing_members(),
+        });
+        println!("{result}");
+        Ok(())
+    }
+}
