@@ -29,21 +29,31 @@ fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..length.into())
 }
 
-/// Removes a postcard length from `bytes`.
+/// Returns the postcard length at `index` of `bytes`, and the index that follows it.
 #[inline(always)]
-fn take_length(bytes: &mut &[u8]) -> Option<usize> {
-    let length;
-    (length, *bytes) = match **bytes {
-        [length @ ..0x80, ref rest @ ..] => (length.into(), rest),
-        _ => postcard::take_from_bytes(bytes).ok()?,
-    };
-    Some(length)
+fn read_length(bytes: &[u8], index: usize) -> Option<(usize, usize)> {
+    match *bytes.get(index)? {
+        length @ ..0x80 => Some((length.into(), index + 1)),
+        _ => read_long_length(bytes, index),
+    }
 }
 
-/// Like `left == right`, without a call if the lengths or either end differ, as they mostly do.
+#[cold]
+fn read_long_length(bytes: &[u8], index: usize) -> Option<(usize, usize)> {
+    let (length, rest) = postcard::take_from_bytes::<usize>(&bytes[index..]).ok()?;
+    (length <= rest.len()).then_some((length, bytes.len() - rest.len()))
+}
+
+/// Returns whether `bytes` has `text` at `index`. Most values differ in their last two bytes, which saves the call.
 #[inline(always)]
-fn are_texts_equal(left: &[u8], right: &[u8]) -> bool {
-    left.len() == right.len() && left.last() == right.last() && left.first() == right.first() && left == right
+fn has_text_at(bytes: &[u8], index: usize, text: &[u8]) -> bool {
+    let Some(found) = bytes.get(index..index + text.len()) else { return false };
+    if let ([.., found_first, found_second], [.., first, second]) = (found, text)
+        && (found_first ^ first) | (found_second ^ second) != 0
+    {
+        return false;
+    }
+    found == text
 }
 
 impl<'a> MetadataParts<'a> {
@@ -106,13 +116,18 @@ impl<'a> MetadataParts<'a> {
     /// Returns whether the map has `value` for `key`, without decoding it into a collection.
     #[inline(always)]
     pub fn has_entry(self, key: &str, value: &str) -> bool {
-        let mut rest = self.map;
-        let _entry_count = take_length(&mut rest);
-        let mut take_text = || take_length(&mut rest).and_then(|length| rest.split_off(..length));
-        while let Some((found_key, found_value)) = take_text().zip(take_text()) {
-            if are_texts_equal(found_value, value.as_bytes()) && are_texts_equal(found_key, key.as_bytes()) {
+        let Some((_entry_count, mut index)) = read_length(self.map, 0) else { return false };
+        while let Some((key_length, key_index)) = read_length(self.map, index)
+            && let Some((value_length, value_index)) = read_length(self.map, key_index + key_length)
+        {
+            if key_length == key.len()
+                && value_length == value.len()
+                && has_text_at(self.map, value_index, value.as_bytes())
+                && has_text_at(self.map, key_index, key.as_bytes())
+            {
                 return true;
             }
+            index = value_index + value_length;
         }
         false
     }

@@ -4,12 +4,12 @@ or write.
 Promise: P4, lookups answer within 5 ms.
 Trigger: one owner has all instances of the app. The pick has a key, or a filter that one row matches.
 Expected: a median of at most 5 ms. The thread's CPU time is measured, so waiting for a core does not count.
-Got: 4.7 to 5.2 ms with a filter, and more with --largest or --rewrite.
+Got: more, and since 0.4.0 only with --largest or --rewrite.
 --control has 1,000 instances. --largest has 250,000, the limit of one owner. --rewrite takes the maximum during a bulk
 write.
 """
 
-# case: open timed K78
+# case: fixed timed K78
 # case: open timed K78 -- --largest
 # case: open timed K78 -- --rewrite
 

@@ -12,7 +12,7 @@ use crate::{
     HealthVerdict, MAX_HEALTH_BYTES, MAX_METADATA_BYTES, MAX_OWNERS, MetadataParts, Row, RowSummary, Standing, State,
     WRITER_ID_LIMIT,
     error::ReadResult,
-    label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at, is_stored_at_byte},
+    label::{Label, MAX_LABEL_BYTES, decode_text, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
 };
 
@@ -104,7 +104,19 @@ impl RecordHeader {
     /// Returns the byte offsets, within the record, of the app, the ID, the metadata and the end of the metadata.
     #[inline]
     pub(crate) fn get_text_offsets(self) -> [usize; 4] {
-        let lengths = (self.0 >> 30) as usize & if self.get_template().is_some() { 63 } else { usize::MAX };
+        self.compute_text_offsets(if self.get_template().is_some() { 63 } else { usize::MAX })
+    }
+
+    /// Returns the bytes of a record without a template that are its metadata.
+    #[inline]
+    pub(crate) fn get_own_metadata(self) -> Range<usize> {
+        let [.., metadata, end] = self.compute_text_offsets(usize::MAX);
+        metadata..end
+    }
+
+    #[inline(always)]
+    fn compute_text_offsets(self, length_mask: usize) -> [usize; 4] {
+        let lengths = (self.0 >> 30) as usize & length_mask;
         let app = (IP_WORD + 1 + usize::from(self.is_ipv6())) * WORD_BYTES;
         let id = app + (lengths >> 6 & 63);
         let metadata = id + (lengths & 63);
@@ -309,12 +321,6 @@ impl<'a> Record<'a> {
     pub(crate) fn has_app(self, name: &[u8]) -> ReadResult<bool> {
         let SharedText { words, app, .. } = self.load_shared_text()?;
         Ok(app.len() == name.len() && is_stored_at(words, app.start / WORD_BYTES, name)?)
-    }
-
-    #[inline(always)]
-    pub(crate) fn has_id(self, expected: &[u8]) -> ReadResult<bool> {
-        let [_, id, metadata, _] = self.header.get_text_offsets();
-        Ok(metadata - id == expected.len() && is_stored_at_byte(self.words, id, expected)?)
     }
 
     #[inline(always)]

@@ -28,7 +28,7 @@ use crate::error::{InvalidRead, ReadResult};
 const _: () = assert!(cfg!(all(target_endian = "little", target_pointer_width = "64")));
 
 pub(crate) const WORD_BYTES: usize = size_of::<u64>();
-const CACHE_LINE_WORDS: usize = 8;
+pub(crate) const CACHE_LINE_WORDS: usize = 8;
 /// A writer maps a table once at its maximum size, 8 GiB, so that growth moves nothing and keeps the page tables.
 pub(crate) const MAX_WORD_COUNT: usize = 1 << 30;
 /// A reader maps at least 1 GiB, and a multiple of the file's size, since it needs room for a successor too.

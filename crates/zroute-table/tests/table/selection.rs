@@ -103,6 +103,80 @@ fn filters_return_exactly_the_matching_rows_nearest_first() {
     }
 }
 
+/// Row `index` has the ID `iINDEX`, and its owner is one of `owner_count` in one region.
+fn create_table_with_metadata(owner_count: usize, maps: &[BTreeMap<&str, String>]) -> (Writer, Reader) {
+    let (mut writer, reader, owners) = create_anonymous_table(owner_count, 1);
+    for (index, map) in maps.iter().enumerate() {
+        let (id, metadata) = (format!("i{index}"), postcard::to_stdvec(map).unwrap());
+        let metadata = if map.is_empty() { &[][..] } else { &metadata };
+        writer.reserve(1, 64 + metadata.len()).unwrap();
+        let row = Row { weight: get_weight(index), metadata, ..create_row(&id, "web") };
+        writer.upsert_row(owners[index % owner_count], &row);
+    }
+    writer.commit();
+    (writer, reader)
+}
+
+/// The values also occur in other values, under other keys and in IDs. Most rows have no template.
+#[test]
+fn filters_are_exact_for_metadata_of_any_length() {
+    let values = ["", "1", "i1", "11", "111", "release", "v1-with-a-long-suffix", "v2-with-a-long-suffix"];
+    let values = Vec::from_iter(values.map(String::from).into_iter().chain(["1".repeat(200)]));
+    let create_map = |index: usize| {
+        let hash = xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()).to_le_bytes().map(usize::from);
+        let padding_length = if hash[0] < 32 { hash[1] * 14 } else { hash[1] % 40 };
+        let entries = [
+            ("a", values[hash[2] % values.len()].clone()),
+            ("padding", format!("{index:x<padding_length$}")),
+            ("release", values[hash[3] % values.len()].clone()),
+        ];
+        BTreeMap::from_iter(entries.into_iter().zip(&hash[4..]).filter(|(_, byte)| **byte > 50).map(|(entry, _)| entry))
+    };
+    for (owner_count, row_count) in SHAPES {
+        let maps = Vec::from_iter((0..row_count).map(create_map));
+        let (_writer, reader) = create_table_with_metadata(owner_count, &maps);
+        let check = |selection: Selection<'_>, matches: &dyn Fn(usize) -> bool| {
+            for selection in [selection, selection.with_key("user")] {
+                let mut indexes = list_indexes(&reader, selection, usize::MAX);
+                indexes.sort_unstable();
+                assert_eq!(indexes, Vec::from_iter((0..row_count).filter(|&index| matches(index))), "{selection:?}");
+            }
+        };
+        let has_entry = |index: usize, key, value| maps[index].get(key) == Some(value);
+        let all = Selection::default();
+        for value in &values {
+            check(all.with_metadata(&[("release", value)]), &|index| has_entry(index, "release", value));
+            check(all.with_metadata(&[("a", "11"), ("release", value)]), &|index| {
+                has_entry(index, "a", &values[3]) && has_entry(index, "release", value)
+            });
+            for (percent, is_chosen_side) in [(100, true), (0, false)] {
+                let is_chosen = |index| has_entry(index, "release", value) == is_chosen_side;
+                let has_chosen_row = (0..row_count).any(is_chosen);
+                check(all.with_split("release", value, percent), &|index| is_chosen(index) == has_chosen_row);
+            }
+        }
+    }
+}
+
+/// So few rows match that sampling seldom finds one. Owner 0 has one of them, and owner 1 has the others.
+#[test]
+fn picks_follow_the_weights_of_rare_rows() {
+    const PICK_COUNT: u64 = 4000;
+    let rare_indexes = [0, 1, 3, 5];
+    let get_release = |index| if rare_indexes.contains(&index) { "v2" } else { "v1" };
+    let maps = Vec::from_iter((0..1100).map(|index| BTreeMap::from([("release", get_release(index).into())])));
+    let (_writer, reader) = create_table_with_metadata(2, &maps);
+    let (selection, mut counts) = (Selection::default().with_metadata(&[("release", "v2")]), [0.0; 6]);
+    for random in 0..PICK_COUNT {
+        counts[get_index(pick_route(&reader, selection, random, &[]).unwrap().id())] += 1.0;
+    }
+    let total_weight = f64::from(rare_indexes.map(get_weight).iter().sum::<u16>());
+    for index in rare_indexes {
+        let expected = PICK_COUNT as f64 * f64::from(get_weight(index)) / total_weight;
+        assert!((counts[index] - expected).abs() < 7.0 * expected.sqrt(), "row {index}: {counts:?}");
+    }
+}
+
 #[test]
 fn limits_and_retries_follow_one_order_for_a_key() {
     for (owner_count, row_count) in SHAPES {

@@ -1,18 +1,28 @@
-//! The test of one stored row against a selection.
+//! The test of stored rows against a selection.
 
 use std::net::SocketAddr;
 
-use super::Selection;
+use memchr::memmem::Finder;
+
+use super::{
+    Selection,
+    text_batch::{RowCursor, RowText, TextBatch},
+};
 use crate::{
     MAX_METADATA_BYTES, MetadataParts, Route, State,
     error::{InvalidRead, ReadResult},
     label::{Label, fold_case},
-    layout::record::{Record, SharedText},
-    shared_memory::WORD_BYTES,
+    layout::{
+        record::{PORT_WORD, Record, SharedText},
+        trie::Entry,
+    },
+    shared_memory::{WORD_BYTES, Words},
 };
 
 /// The templates whose results a filter keeps.
 const CACHED_TEMPLATE_COUNT: usize = 16;
+/// The most bytes of a value that a batch is searched for. The setup of a search is linear in them.
+const MAX_NEEDLE_BYTES: usize = 12;
 
 /// Has room for the longest metadata at any alignment. It receives a copy, since the writer may be overwriting the original.
 pub(super) struct MetadataBuffer([[u8; WORD_BYTES]; MAX_METADATA_BYTES / WORD_BYTES + 1]);
@@ -119,24 +129,17 @@ impl<'a> RowFilter<'a> {
     }
 
     /// Tests the state, the metadata and the port.
-    #[inline(always)]
-    pub(super) fn matches_content(&mut self, record: Record<'_>, buffer: &mut MetadataBuffer) -> ReadResult<bool> {
+    fn matches_content(&mut self, record: Record<'_>, buffer: &mut MetadataBuffer) -> ReadResult<bool> {
         if let Some(state) = self.tier.state
             && record.load_state()? != state
         {
             return Ok(false);
         }
-        if !self.tests_text() {
-            return Ok(true);
-        }
         let template = record.header.get_template();
-        if let Some(index) = template
-            && let Some((cached_index, is_match)) = self.template_results[index % CACHED_TEMPLATE_COUNT]
-            && cached_index == index as u32
-        {
+        if let Some(is_match) = template.and_then(|index| self.get_template_result(index)) {
             return Ok(is_match);
         }
-        let is_match = self.matches_text(buffer.copy_from(record)?);
+        let is_match = !self.tests_text() || self.matches_text(buffer.copy_from(record)?);
         if let Some(index) = template {
             self.template_results[index % CACHED_TEMPLATE_COUNT] = Some((index as u32, is_match));
         }
@@ -144,9 +147,103 @@ impl<'a> RowFilter<'a> {
     }
 
     #[inline(always)]
+    fn get_template_result(&self, index: usize) -> Option<bool> {
+        let (cached_index, is_match) = self.template_results[index % CACHED_TEMPLATE_COUNT]?;
+        (cached_index == index as u32).then_some(is_match)
+    }
+
+    /// Appends to `matches` the rows of `cursor` with the filter's ID, or without an ID those whose content matches.
+    pub(super) fn collect_matches(
+        &mut self,
+        mut cursor: RowCursor<'_>,
+        (batch, buffer): (&mut TextBatch, &mut MetadataBuffer),
+        matches: &mut Vec<Entry>,
+    ) -> ReadResult<()> {
+        while let Some(entries) = cursor.advance(batch) {
+            if self.id.is_some() {
+                batch.locate_ids(cursor.words, entries)?;
+            } else {
+                self.locate_metadata(cursor.words, entries, (batch, buffer), matches)?;
+            }
+            while let Some((rows, bytes)) = batch.copy_next_texts(cursor.words)? {
+                if let Some(id) = &self.id {
+                    matches.extend(
+                        rows.iter().filter(|row| bytes[row.get_range()] == *id.as_bytes()).map(|row| row.entry),
+                    );
+                } else {
+                    self.search_metadata(rows, bytes, matches);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts `batch` with those of `entries` whose own metadata decides. Appends the rows that match by their templates
+    /// to `matches`.
+    #[inline(never)]
+    fn locate_metadata(
+        &mut self,
+        words: Words<'_>,
+        entries: &[Entry],
+        (batch, buffer): (&mut TextBatch, &mut MetadataBuffer),
+        matches: &mut Vec<Entry>,
+    ) -> ReadResult<()> {
+        let expected_state = self.tier.state;
+        batch.locate_texts(words, entries, |entry, header| {
+            if let Some(state) = expected_state
+                && header.get_state(words.load(entry.get_offset() + PORT_WORD)?) != state
+            {
+                return Ok(None);
+            }
+            let Some(template) = header.get_template() else { return Ok(Some(header.get_own_metadata())) };
+            let is_match = match self.get_template_result(template) {
+                Some(is_match) => is_match,
+                None => self.matches_content(Record::load(words, entry.get_offset())?, buffer)?,
+            };
+            if is_match {
+                matches.push(entry);
+            }
+            Ok(None)
+        })
+    }
+
+    /// Appends those of `rows` whose metadata in `bytes` matches. One search of `bytes` for a required value skips the
+    /// rows that lack it, so only the others are decoded.
+    #[inline(never)]
+    fn search_metadata(&self, rows: &[RowText], bytes: &[u8], matches: &mut Vec<Entry>) {
+        let needle = self.choose_needle(MetadataParts::split(&bytes[rows[0].get_range()]));
+        let (finder, mut occurrence_end) = (needle.map(Finder::new), 0);
+        for row in rows {
+            let text = row.get_range();
+            if let Some(finder) = &finder
+                && occurrence_end <= text.start
+            {
+                let Some(index) = finder.find(&bytes[text.start..]) else { return };
+                occurrence_end = text.start + index + finder.needle().len();
+            }
+            if occurrence_end <= text.end && self.matches_text(MetadataParts::split(&bytes[text])) {
+                matches.push(row.entry);
+            }
+        }
+    }
+
+    /// Returns the end of the value of a required entry that `sample` lacks, since the other rows may lack it too.
+    fn choose_needle(&self, sample: MetadataParts<'_>) -> Option<&'a [u8]> {
+        let side_entry = self.side.filter(|side| side.has_entry).map(|side| (side.key, side.value));
+        let mut required = self.metadata.iter().copied().chain(side_entry);
+        let (_, value) = required.find(|(key, value)| !sample.has_entry(key, value))?;
+        Some(&value.as_bytes()[value.len().saturating_sub(MAX_NEEDLE_BYTES)..])
+    }
+
+    #[inline(always)]
     fn matches_text(&self, parts: MetadataParts<'_>) -> bool {
-        self.metadata.iter().all(|(key, value)| parts.has_entry(key, value))
-            && self.side.is_none_or(|side| parts.has_entry(side.key, side.value) == side.has_entry)
+        // `Iterator::all` is not inlined here.
+        for (key, value) in self.metadata {
+            if !parts.has_entry(key, value) {
+                return false;
+            }
+        }
+        self.side.is_none_or(|side| parts.has_entry(side.key, side.value) == side.has_entry)
             && self.port.is_none_or(|name| parts.find_port(name).is_some())
     }
 }

@@ -3,6 +3,7 @@
 mod filter;
 mod ranking;
 mod search;
+mod text_batch;
 
 use self::search::Search;
 use super::{

@@ -16,7 +16,10 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::filter::{MetadataBuffer, RowFilter};
+use super::{
+    filter::{MetadataBuffer, RowFilter},
+    text_batch::{PREFETCH_DISTANCE, RowCursor, TextBatch},
+};
 use crate::{
     error::{InvalidRead, ReadResult},
     label::Label,
@@ -31,7 +34,7 @@ use crate::{
         random::{mix_bits, reduce_to_range},
         snapshot::{RegionSubtree, Snapshot},
     },
-    shared_memory::{WORD_BYTES, Words},
+    shared_memory::Words,
 };
 
 /// Each seed has its own row count in this range above which scores are shifted, so that no single change moves all keys.
@@ -39,12 +42,8 @@ const SHIFT_THRESHOLDS: Range<u64> = 256..1024;
 /// Without a key, a search for up to this many rows first draws [`SAMPLES_PER_ROW`] random rows for each.
 const MAX_SAMPLED_ROWS: usize = 64;
 const SAMPLES_PER_ROW: usize = 32;
-/// The rows that are scored in one loop, and those that it requests from memory ahead of the current one.
+/// The rows that are scored in one loop.
 const SCAN_BATCH_ROWS: usize = 256;
-const PREFETCH_DISTANCE: usize = 24;
-/// The IDs that are copied before the first is hashed, since an unaligned load of a recent store stalls.
-const HASH_BATCH_ROWS: usize = 8;
-const TYPICAL_ID_END_WORD: usize = 7;
 
 /// The bits of a score that is not negative, which order as the score does.
 type Score = u64;
@@ -104,6 +103,7 @@ pub(super) struct Scratch {
     /// Those of them that pass the filter.
     matches: Vec<Entry>,
     metadata: Box<MetadataBuffer>,
+    texts: Box<TextBatch>,
 }
 
 impl Scratch {
@@ -126,9 +126,23 @@ fn compute_score(hash: u64, weight: u64) -> f64 {
     -to_uniform(hash).ln() / weight as f64
 }
 
-/// Compares a lower bound of [`compute_score`] that needs no logarithm, and is close for the low scores that matter.
-fn can_score_below(hash: u64, weight: u64, score: f64) -> bool {
-    1.0 - to_uniform(hash) < score * f64::from(weight as u32)
+/// A score in fixed point, rounded up and at most 1.
+#[derive(Clone, Copy)]
+struct Cutoff(u64);
+
+impl Cutoff {
+    /// The other bits are room for the product with a weight.
+    const FRACTION_BITS: u32 = u64::BITS - u16::BITS;
+
+    fn new(score: f64) -> Self {
+        Self((score.min(1.0) * (1_u64 << Self::FRACTION_BITS) as f64) as u64 + 1)
+    }
+
+    /// Compares a lower bound of [`compute_score`] that needs no logarithm, and is close for the low scores that matter.
+    #[inline]
+    fn may_admit(self, hash: u64, weight: u64) -> bool {
+        !hash >> u16::BITS < self.0 * weight
+    }
 }
 
 pub(super) struct Ranking<'a> {
@@ -283,12 +297,21 @@ impl<'a> Ranking<'a> {
             self.scratch.group_rows.0.clear();
             let owner = group.subtree.owner;
             let lowest_score = if is_shifted { f64::INFINITY } else { 0.0 };
-            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score, next_list };
+            let mut scan = GroupScan { owner, owner_hash, scoring, limit, lowest_score, scored_weight: 0 };
             self.scratch.pending.clear();
             if !self.scan_rows(&mut scan, group.subtree, group.level)? {
                 return Ok(false);
             }
-            self.score_pending_rows(&mut scan)?;
+            let row_count = self.scratch.pending.len();
+            if let Some(list) = next_list {
+                self.scratch.pending.extend(list.iter().take(PREFETCH_DISTANCE).map(Entry));
+            }
+            self.score_pending_rows(&mut scan, row_count)?;
+            if is_shifted && !self.is_keyed {
+                // Without a key, one variate stands for the lowest score of all the rows that the filter has dropped.
+                let dropped_weight = group.subtree.total.get_weight().saturating_sub(scan.scored_weight);
+                scan.lowest_score = scan.lowest_score.min(compute_score(mix_bits(owner_hash), dropped_weight));
+            }
             if scan.scoring.is_exhausted() {
                 return Ok(false);
             }
@@ -361,7 +384,11 @@ impl<'a> Ranking<'a> {
             Kind::Record => self.scratch.pending.push(subtree.to_entry()),
             Kind::List => {
                 let entries = load_list(words, subtree.link)?.iter().map(Entry);
-                self.scratch.pending.extend(entries.filter(|entry| entry.get_owner() == scan.owner));
+                if entries.len() == subtree.total.get_row_count() {
+                    self.scratch.pending.extend(entries);
+                } else {
+                    self.scratch.pending.extend(entries.filter(|entry| entry.get_owner() == scan.owner));
+                }
             }
             Kind::Branch => {
                 self.snapshot.validate()?;
@@ -381,124 +408,62 @@ impl<'a> Ranking<'a> {
                 }
             }
         }
-        if self.scratch.pending.len() >= SCAN_BATCH_ROWS {
-            self.score_pending_rows(scan)?;
+        if self.scratch.pending.len() >= SCAN_BATCH_ROWS + PREFETCH_DISTANCE {
+            self.score_pending_rows(scan, self.scratch.pending.len() - PREFETCH_DISTANCE)?;
         }
         Ok(!scan.scoring.is_exhausted())
     }
 
-    fn score_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
-        let is_shifted = *scan.scoring == Scoring::Shifted;
-        if is_shifted && !self.is_keyed {
-            for entry in &self.scratch.pending {
-                scan.update_lowest_score(mix_bits(scan.owner_hash ^ entry.0), entry.get_weight());
-            }
-        }
+    /// Scores and removes the first `row_count` pending rows, and prefetches the others.
+    fn score_pending_rows(&mut self, scan: &mut GroupScan<'_>, row_count: usize) -> ReadResult<()> {
+        let Scratch { pending, matches, group_rows, metadata, texts, .. } = &mut *self.scratch;
+        let (words, filter) = (self.snapshot.words, &mut self.filter);
         // The shift of a key needs the ID of every row.
-        let is_filtered = !(is_shifted && self.is_keyed) && (self.filter.tests_content() || self.filter.id.is_some());
-        if is_filtered {
-            self.filter_pending_rows(scan)?;
-        }
-        let (words, Scratch { pending, group_rows, metadata, .. }) = (self.snapshot.words, &mut *self.scratch);
-        let mut records = RecordLoader::new(words, pending, None, RecordPart::Id);
-        let (mut ids, mut cutoff) = ([Label::EMPTY; HASH_BATCH_ROWS], group_rows.get_admission_limit(scan.limit));
-        for batch in pending.chunks(HASH_BATCH_ROWS) {
-            if self.is_keyed {
-                batch.iter().zip(&mut ids).try_for_each(|(&entry, id)| records.load_record(entry)?.load_id(id))?;
+        let needs_all_rows = *scan.scoring == Scoring::Shifted && self.is_keyed;
+        let (mut entries, mut entry_count) = (&pending[..], row_count);
+        if !needs_all_rows && (filter.tests_content() || filter.id.is_some()) {
+            matches.clear();
+            filter.collect_matches(RowCursor::new(words, pending, row_count, texts), (texts, metadata), matches)?;
+            if let Scoring::Counted { remaining_count } = scan.scoring {
+                *remaining_count = remaining_count.saturating_sub(matches.len() as u64);
             }
-            for (&entry, id) in batch.iter().zip(&ids) {
-                // Only the order of a key must be the same in every table.
-                let hash = if self.is_keyed {
-                    xxh3_64_with_seed(id.as_bytes(), scan.owner_hash)
-                } else {
-                    mix_bits(scan.owner_hash ^ entry.0)
-                };
-                if !can_score_below(hash, entry.get_weight(), cutoff) {
-                    continue;
-                }
-                scan.update_lowest_score(hash, entry.get_weight());
-                if self.filter.matches_row(Record::load(words, entry.get_offset())?, metadata)? {
-                    group_rows.insert_row(compute_score(hash, entry.get_weight()), entry, scan.limit);
-                    cutoff = group_rows.get_admission_limit(scan.limit);
-                }
+            (entries, entry_count) = (&matches[..], matches.len());
+        }
+        let (owner_hash, mut cutoff) = (scan.owner_hash, Cutoff::new(group_rows.get_admission_limit(scan.limit)));
+        // Returns the next cutoff.
+        let mut admit_row = |scan: &mut GroupScan<'_>, entry: Entry, hash| {
+            let score = compute_score(hash, entry.get_weight());
+            scan.lowest_score = scan.lowest_score.min(score);
+            if filter.matches_row(Record::load(words, entry.get_offset())?, metadata)? {
+                group_rows.insert_row(score, entry, scan.limit);
             }
-        }
-        pending.clear();
-        Ok(())
-    }
-
-    /// Drops the pending rows with another ID than the filter's, or without an ID those whose content it rejects.
-    fn filter_pending_rows(&mut self, scan: &mut GroupScan<'_>) -> ReadResult<()> {
-        let Scratch { pending, matches, metadata, .. } = &mut *self.scratch;
-        let part = if self.filter.id.is_some() { RecordPart::Id } else { RecordPart::Metadata };
-        let mut records = RecordLoader::new(self.snapshot.words, pending, scan.next_list, part);
-        matches.clear();
-        for &entry in pending.iter() {
-            let record = records.load_record(entry)?;
-            let is_match = match &self.filter.id {
-                Some(id) => record.has_id(id.as_bytes())?,
-                None => self.filter.matches_content(record, metadata)?,
-            };
-            if is_match {
-                matches.push(entry);
-            }
-        }
-        if let Scoring::Counted { remaining_count } = scan.scoring {
-            *remaining_count = remaining_count.saturating_sub(matches.len() as u64);
-        }
-        std::mem::swap(pending, matches);
-        Ok(())
-    }
-}
-
-/// What a pass reads of each record, besides its header.
-#[derive(Clone, Copy)]
-enum RecordPart {
-    Id,
-    Metadata,
-}
-
-/// Loads the records of consecutive entries, and prefetches later ones. Memory bounds a pass, so it requests only as much
-/// of each as the pass has needed of the last one.
-struct RecordLoader<'a> {
-    words: Words<'a>,
-    upcoming: std::slice::Iter<'a, Entry>,
-    /// The entries that follow `upcoming`, and how many of them have been prefetched.
-    next_list: Option<(Words<'a>, usize)>,
-    part: RecordPart,
-}
-
-impl<'a> RecordLoader<'a> {
-    #[inline]
-    fn new(words: Words<'a>, entries: &'a [Entry], next_list: Option<Words<'a>>, part: RecordPart) -> Self {
-        let mut upcoming = entries.iter();
-        let word_count = if let RecordPart::Id = part { TYPICAL_ID_END_WORD } else { 1 };
-        upcoming
-            .by_ref()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|entry| words.prefetch_range(entry.get_offset(), word_count));
-        Self { words, upcoming, next_list: next_list.map(|list| (list, 0)), part }
-    }
-
-    #[inline(always)]
-    fn load_record(&mut self, entry: Entry) -> ReadResult<Record<'a>> {
-        let record = Record::load(self.words, entry.get_offset())?;
-        let [_, _, id_end, metadata_end] = record.header.get_text_offsets();
-        let byte_count = match self.part {
-            RecordPart::Id => id_end,
-            RecordPart::Metadata if record.header.get_template().is_some() => 1,
-            RecordPart::Metadata => metadata_end,
+            Ok(Cutoff::new(group_rows.get_admission_limit(scan.limit)))
         };
-        let next = self.upcoming.next().copied().or_else(|| {
-            let (list, count) = self.next_list.as_mut()?;
-            *count += 1;
-            list.load(*count - 1).ok().map(Entry)
-        });
-        if let Some(next) = next {
-            self.words.prefetch(next.get_offset());
-            self.words.prefetch(next.get_offset() + (byte_count - 1) / WORD_BYTES);
+        // Only the order of a key must be the same in every table.
+        if self.is_keyed {
+            let mut cursor = RowCursor::new(words, entries, entry_count, texts);
+            while let Some(batch) = cursor.advance(texts) {
+                texts.locate_ids(words, batch)?;
+                while let Some((rows, bytes)) = texts.copy_next_texts(words)? {
+                    for row in rows {
+                        let hash = xxh3_64_with_seed(&bytes[row.get_range()], owner_hash);
+                        if cutoff.may_admit(hash, row.entry.get_weight()) {
+                            cutoff = admit_row(scan, row.entry, hash)?;
+                        }
+                    }
+                }
+            }
+        } else {
+            for &entry in &entries[..entry_count] {
+                let hash = mix_bits(owner_hash ^ entry.0);
+                scan.scored_weight += entry.get_weight();
+                if cutoff.may_admit(hash, entry.get_weight()) {
+                    cutoff = admit_row(scan, entry, hash)?;
+                }
+            }
         }
-        Ok(record)
+        pending.drain(..row_count);
+        Ok(())
     }
 }
 
@@ -510,15 +475,6 @@ struct GroupScan<'a> {
     limit: usize,
     /// Among all rows, matching or not, since the shift's bound is that of their total weight. Zero without a shift.
     lowest_score: f64,
-    /// The entries that the next scan is likely to read.
-    next_list: Option<Words<'a>>,
-}
-
-impl GroupScan<'_> {
-    #[inline]
-    fn update_lowest_score(&mut self, hash: u64, weight: u64) {
-        if can_score_below(hash, weight, self.lowest_score) {
-            self.lowest_score = self.lowest_score.min(compute_score(hash, weight));
-        }
-    }
+    /// The total weight of the rows that have been scored without a key.
+    scored_weight: u64,
 }
