@@ -158,6 +158,14 @@ impl Replica {
         PageReply::Last(Box::new(Snapshot { held, history: self.history.copy_unseen(seen), ..last }))
     }
 
+    /// Applies the staged entries that the sender of `last` still holds. Each page is freed once it is applied, since
+    /// the rows that are captured for watchers and preserved for readers grow meanwhile.
+    pub(crate) fn apply_pages(&mut self, store: &mut Store, mut transfer: Transfer, last: &Snapshot) {
+        for page in transfer.take_pages() {
+            self.apply_entries(store, page.iter_entries().filter(|(dot, _)| last.held.contains(*dot)));
+        }
+    }
+
     /// Returns the dots of all entries, without decoding any row unless there are siblings.
     fn list_held_dots(&self, store: &Store) -> DotSet {
         let mut dots = Vec::new();

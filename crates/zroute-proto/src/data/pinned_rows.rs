@@ -9,9 +9,13 @@ use super::label::NodeId;
 use crate::encoding::HashMap;
 use crate::identity::dots::WriterId;
 
-/// The most memory for the replaced rows of all views and the captured changes together, since a merge fills both
-/// while it holds its own rows. Beyond it, the oldest view that holds any rows expires.
+/// The most memory for the replaced rows of all views together with the staged pages and transactions. While a watch is
+/// open the replaced rows count twice, since the rows that replace them wait for the watcher.
+///
+/// Beyond it, the oldest view that holds any rows expires.
 const MAX_PRESERVED_BYTES: usize = 32 << 20;
+/// What the replaced rows may take in any case, so that ordinary changes end no view during a long catch-up.
+const MIN_PRESERVED_BYTES: usize = 4 << 20;
 
 /// Too many of a view's rows were replaced, or their owner was purged.
 #[derive(Debug, PartialEq, Eq)]
@@ -112,6 +116,7 @@ impl PinnedRows {
 #[derive(Default)]
 pub(crate) struct PinRegistry {
     views: Vec<(OwnerIndex, Weak<PinnedRows>)>,
+    staged_bytes: usize,
 }
 
 impl PinRegistry {
@@ -121,22 +126,43 @@ impl PinRegistry {
     }
 
     #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.views.is_empty()
+    }
+
+    #[inline]
     pub(super) fn contains_owner(&self, owner: OwnerIndex) -> bool {
         self.views.iter().any(|(view_owner, _)| *view_owner == owner)
     }
 
-    /// Copies `row` into the views that have it, before it is replaced or deleted. `captured_bytes` count toward the bound.
+    /// Copies `row` into the views that have it, before it is replaced or deleted.
     #[cold]
-    pub(super) fn preserve_row(&mut self, owner: OwnerIndex, row: Row<'_>, captured_bytes: usize) {
+    pub(super) fn preserve_row(&mut self, owner: OwnerIndex, row: Row<'_>, is_watched: bool) {
+        self.update_views(is_watched, |view_owner, state| {
+            if view_owner == owner {
+                state.preserve_row(row);
+            }
+        });
+    }
+
+    /// Records the memory of all staged pages and transactions, which counts toward the bound.
+    #[inline]
+    pub(crate) fn set_staged_bytes(&mut self, staged_bytes: usize, is_watched: bool) {
+        if std::mem::replace(&mut self.staged_bytes, staged_bytes) < staged_bytes {
+            self.update_views(is_watched, |_, _| {});
+        }
+    }
+
+    /// Passes each view to `update`, and expires those that exceed the bound.
+    fn update_views(&mut self, is_watched: bool, update: impl Fn(OwnerIndex, &mut PinState)) {
         self.views.retain(|(_, view)| view.strong_count() > 0);
-        let mut remaining_bytes = MAX_PRESERVED_BYTES.saturating_sub(captured_bytes);
+        let available_bytes = MAX_PRESERVED_BYTES.saturating_sub(self.staged_bytes) / (1 + usize::from(is_watched));
+        let mut remaining_bytes = available_bytes.max(MIN_PRESERVED_BYTES);
         for (view_owner, view) in self.views.iter().rev() {
             let Some(view) = view.upgrade() else { continue };
             let mut guard = view.lock_state();
             let Some(state) = guard.as_mut() else { continue };
-            if *view_owner == owner {
-                state.preserve_row(row);
-            }
+            update(*view_owner, state);
             match remaining_bytes.checked_sub(state.preserved_bytes) {
                 Some(byte_count) => remaining_bytes = byte_count,
                 None => *guard = None,
@@ -151,27 +177,46 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn captured_changes_count_toward_the_bound_of_the_replaced_rows() {
+    /// Returns a registry with one view that has just over 6 MiB of replaced rows, and the view.
+    fn preserve_rows(staged_bytes: usize, is_watched: bool) -> (PinRegistry, Arc<PinnedRows>) {
         let row = Row {
             id: "a",
             app: "web",
             address: ([10, 0, 0, 1], 80).into(),
             state: State::Running,
             weight: 1,
-            metadata: &[0; 1000],
+            metadata: &[0; 1024],
             health: &[],
             version: 1,
             writer_id: 1,
-            standing: zroute_table::Standing::Current,
+            standing: Standing::Current,
             checksum: 0,
         };
-        for (free_bytes, is_expired) in [(2000, false), (500, true)] {
-            let (mut registry, owner) = (PinRegistry::default(), OwnerIndex(0));
-            let view = Arc::new(PinnedRows::new(NodeId::from_name("nrt-1"), [row].into_iter()));
-            registry.add_view(owner, &view);
-            registry.preserve_row(owner, row, MAX_PRESERVED_BYTES - free_bytes);
-            assert_eq!(view.lock_state().is_none(), is_expired, "{free_bytes} free bytes");
+        let rows = (1..=6 << 10).map(|version| Row { version, ..row });
+        let (mut registry, owner) = (PinRegistry::default(), OwnerIndex(0));
+        let view = Arc::new(PinnedRows::new(NodeId::from_name("nrt-1"), rows.clone()));
+        registry.add_view(owner, &view);
+        registry.set_staged_bytes(staged_bytes, is_watched);
+        rows.for_each(|row| registry.preserve_row(owner, row, is_watched));
+        (registry, view)
+    }
+
+    #[test]
+    fn staged_pages_and_a_watch_count_toward_the_bound_of_the_replaced_rows() {
+        for (staged_mib, is_watched, is_expired) in
+            [(25, false, false), (26, false, true), (19, true, false), (20, true, true)]
+        {
+            let (_, view) = preserve_rows(staged_mib << 20, is_watched);
+            assert_eq!(view.lock_state().is_none(), is_expired, "{staged_mib} MiB, is_watched {is_watched}");
         }
+    }
+
+    #[test]
+    fn pages_that_are_staged_later_expire_a_view() {
+        let (mut registry, view) = preserve_rows(0, false);
+        registry.set_staged_bytes(25 << 20, false);
+        assert!(view.lock_state().is_some());
+        registry.set_staged_bytes(26 << 20, false);
+        assert!(view.lock_state().is_none());
     }
 }

@@ -319,7 +319,7 @@ impl Store {
         if self.pins.contains_owner(owner)
             && let Some(previous) = self.table.get_row(owner, id)
         {
-            self.pins.preserve_row(owner, previous, self.captured.as_ref().map_or(0, |captured| captured.byte_count));
+            self.pins.preserve_row(owner, previous, self.captured.is_some());
         }
     }
 }

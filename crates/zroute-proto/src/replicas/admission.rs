@@ -91,7 +91,7 @@ impl ReplicaStore {
     }
 
     /// Returns the staged bytes that take no memory, because their transactions stay compressed but for one slice.
-    fn count_unexpanded_bytes(&self) -> usize {
+    pub(super) fn count_unexpanded_bytes(&self) -> usize {
         let unvalidated =
             self.unvalidated.iter().map(|pending| (pending.staged_bytes, pending.validation.get_encoded()));
         let staged = self.staged.iter().take(MAX_SCANNED_TRANSACTIONS);

@@ -234,6 +234,7 @@ impl ReplicaStore {
         self.commit_transactions();
         self.save_own_transactions(env, []);
         self.drain_overflow(env);
+        self.report_staged_bytes();
         if self.staged.is_empty() {
             self.staged = Default::default();
         } else {

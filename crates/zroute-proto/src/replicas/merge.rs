@@ -186,15 +186,16 @@ impl ReplicaStore {
         let Some(mode) = self.prepare_merge(env, index, snapshot) else { return false };
         let (replica, transfer) = (&mut self.members[index].replica, self.transfers.remove(index).unwrap_or_default());
         let new_versions = snapshot.seen.difference(replica.get_seen());
+        let entry_count = measure_entries(snapshot, &transfer).row_count;
         if mode == MergeMode::Atomic {
-            replica.apply_entries(&mut self.store, transfer.iter_held_entries(snapshot));
+            replica.apply_pages(&mut self.store, transfer, snapshot);
             replica.merge(&mut self.store, snapshot);
             self.members[index].unfinished_merge = None;
         } else if !self.merge_in_slices(env, index, snapshot, &transfer) {
             return false;
         }
         env.counters.sliced_merges += u64::from(self.members[index].complete_load());
-        env.counters.merged_entries += measure_entries(snapshot, &transfer).row_count as u64;
+        env.counters.merged_entries += entry_count as u64;
         self.record_snapshot(env, index, snapshot);
         self.publish_merge(env, index, &new_versions);
         true

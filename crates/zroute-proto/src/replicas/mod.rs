@@ -271,6 +271,7 @@ impl ReplicaStore {
         self.save_replica(index);
         self.update_gap(index);
         self.store.table.commit();
+        self.report_staged_bytes();
     }
 
     /// Fetches the dots below those that the replica has, unless flooding delivers them.

@@ -38,6 +38,7 @@ impl ReplicaStore {
                     let outcome = self.record_page(env, index, &page.covered);
                     if outcome != MergeOutcome::Refused {
                         self.transfers.stage_page(index, page.snapshot.clone());
+                        self.report_staged_bytes();
                     }
                     return Some(outcome);
                 }

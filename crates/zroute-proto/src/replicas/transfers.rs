@@ -86,6 +86,16 @@ impl Transfers {
 }
 
 impl ReplicaStore {
+    /// Tells the readers' views how much memory the staged pages and transactions take. A merge's count until its commit.
+    #[inline]
+    pub(super) fn report_staged_bytes(&mut self) {
+        let transaction_bytes =
+            if self.store.pins.is_empty() { 0 } else { self.staged_bytes - self.count_unexpanded_bytes() };
+        self.store
+            .pins
+            .set_staged_bytes(self.transfers.staged_bytes + transaction_bytes, self.store.captured.is_some());
+    }
+
     /// Returns whether a transfer must wait for others to free their staged pages.
     pub(crate) fn is_awaiting_staging_capacity(&mut self, env: &Environment, index: OwnerIndex) -> bool {
         self.transfers.get(index).is_some()
