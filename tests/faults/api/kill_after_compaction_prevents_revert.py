@@ -13,8 +13,9 @@ import ctypes
 import os
 import secrets
 import signal
+from pathlib import Path
 
-from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from inspection import list_thread_names
 from lifecycle import restart_node
 
@@ -27,6 +28,9 @@ with Fleet(1) as fleet:
     pid = owner.process.pid
     (thread_id,) = (thread_id for thread_id, name in list_thread_names(pid).items() if name == "history")
     if not IS_CONTROL:
+        # The thread sends the reply while it holds a lock, which it could never release once it is stopped.
+        status_path = Path(f"/proc/{pid}/task/{thread_id}/status")
+        wait_until(lambda: "State:\tS" in status_path.read_text(), 10, "the history thread sleeps")
         assert ctypes.CDLL(None).ptrace(PTRACE_ATTACH, thread_id, None, None) == 0, "ptrace cannot stop the thread"
         os.waitpid(thread_id, WAIT_ALL_THREADS)
     with (owner.data_directory / "rows.log").open("rb") as first_log:

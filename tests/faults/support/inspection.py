@@ -3,6 +3,7 @@
 import contextlib
 import json
 from collections.abc import Iterable
+import time
 from pathlib import Path
 from typing import Any
 
@@ -70,7 +71,8 @@ def get_private_memory_mib(node: Node) -> int:
 
 
 def get_cpu_seconds(node: Node) -> float:
-    return sum(map(int, Path(f"/proc/{node.process.pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13])) / 100
+    # The argument is the result of clock_getcpuclockid(3).
+    return time.clock_gettime(~node.process.pid << 3 | 2)
 
 
 def list_thread_names(process_id: int) -> dict[int, str]:

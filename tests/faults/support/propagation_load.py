@@ -13,7 +13,7 @@ import time
 
 from delayed_network import DelayedNetwork
 from harness import API_PORT, Fleet, make_upsert, report_result
-from inspection import is_hub
+from inspection import get_cpu_seconds, is_hub
 from workloads import start_thread
 
 OPTIONS = dict(
@@ -149,12 +149,16 @@ with fleet:
             excluded[node].append((0, 1e18))
     for node in victims if o.limit else []:
         fleet.drop_packets(fleet.nodes, [node], f"limit rate over {o.limit} kbytes/second")
+    expected_cpu_s = {node: get_cpu_seconds(node) for node in victims}
     while time.monotonic() < end:
         if o.starve:
             [node.pause() for node in victims]
             time.sleep(o.starve / 1000)
+            # On a busy machine a victim waits for a core during its step, which the next step makes up for.
+            deficit_s = max(expected_cpu_s[node] - get_cpu_seconds(node) for node in victims)
+            expected_cpu_s = {node: cpu_s + o.run / 1000 for node, cpu_s in expected_cpu_s.items()}
             [node.resume() for node in victims]
-            time.sleep(o.run / 1000)
+            time.sleep(o.run / 1000 + max(0, deficit_s))
         elif o.pause:
             time.sleep(3)
             region = random.choice(hubs).region
