@@ -8,7 +8,7 @@ Got: they have the address from before the disk loss. Neither is routed.
 --control keeps the clock.
 """
 
-# case: open-strict K860
+# case: fixed K860
 
 from disks import replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until

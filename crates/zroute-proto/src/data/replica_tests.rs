@@ -274,10 +274,10 @@ impl World {
         let (node, index) = (&mut self.nodes[host], self.writes.len());
         let Some(changes) = node.encode_request(request, index) else { return };
         let (history, is_live_boot) = (&mut node.replica.history, !node.is_in_other_boot);
+        let boot_id = if is_live_boot { LIVE_BOOT_ID } else { LIVE_BOOT_ID + 1 + host as u64 };
         let table_id = *node.table_id.get_or_insert(index as u64 + 1);
         let first_dot = node.next_dot.unwrap_or_else(|| {
             let id = WriterId(crate::encoding::hash_pair(index as u64, 1) >> 16);
-            let boot_id = LIVE_BOOT_ID + u64::from(!is_live_boot);
             let record = history.get_lineage().create_record(id, boot_id, table_id, history.get_seen());
             assert!(history.insert_records([&record]));
             record.get_dot().get_next()
@@ -455,6 +455,41 @@ fn lost_verdict_is_no_conflict_after_deletes_of_other_rows() {
 #[should_panic(expected = "K603")]
 fn deleted_row_is_not_listed_after_a_concurrent_verdict() {
     assert_eq!(merge_verdict_with_concurrent_request(1, Request::Delete(0)), None, "K603");
+}
+
+/// Both hosts start key 0 in boots that have ended, and host 0 has the higher version. Each of `informed_hosts` then
+/// merges the other's start and creates a writer. Returns the host whose start a peer shows, and its standing.
+fn show_starts_of_ended_boots(informed_hosts: &[usize]) -> (usize, Standing) {
+    let (peer, create_writer) = (HOST_COUNT, |host| Step::Write { host, request: Request::Drain(false) });
+    let mut world = World::run_steps(&[
+        Step::Restart { host: 0, is_live_boot: false },
+        Step::Restart { host: 1, is_live_boot: false },
+        create_writer(0),
+        Step::Write { host: 0, request: Request::Start(0) },
+        Step::Write { host: 1, request: Request::Start(0) },
+    ]);
+    for &host in informed_hosts {
+        world.run_step(&Step::Sync { sender: 1 - host, receiver: host, is_delayed: false });
+        world.run_step(&create_writer(host));
+    }
+    world.writes.iter().enumerate().for_each(|(index, write)| world.nodes[peer].apply_write(index, write));
+    let row = world.nodes[peer].find_row(0).unwrap();
+    (row.write_index - 1, row.standing)
+}
+
+/// K860.
+#[test]
+fn siblings_of_ended_boots_show_the_boot_that_has_merged_the_other() {
+    for host in 0..HOST_COUNT {
+        assert_eq!(show_starts_of_ended_boots(&[host]), (host, Standing::OtherBoot));
+    }
+}
+
+#[test]
+fn siblings_of_ended_boots_without_an_order_are_a_conflict() {
+    for informed_hosts in [&[][..], &[0, 1], &[1, 0]] {
+        assert_eq!(show_starts_of_ended_boots(informed_hosts).1, Standing::Conflict, "{informed_hosts:?}");
+    }
 }
 
 /// The peer lacks the version that the delete has reused, and has a higher one of its key from the abandoned run.

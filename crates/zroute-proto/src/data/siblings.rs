@@ -129,9 +129,20 @@ fn is_superseded(lineage: &Lineage, earlier: &Entry<'_>, later: &Entry<'_>) -> b
     lineage.is_before(earlier.dot, if is_same_line { later.dot } else { write_dot })
 }
 
+/// Returns whether the boot of `dot` has ended before that of its sibling `other`. That holds if only the latter is the live
+/// boot, or if neither is and only the latter has learned of both dots.
+fn is_of_earlier_boot(history: &History, dot: Dot, other: Dot) -> bool {
+    let (boot_id, other_boot_id) = (history.find_boot_id(dot), history.find_boot_id(other));
+    let is_known = |dot, boot_id: Option<u64>| boot_id.is_some_and(|boot_id| history.is_known_to_boot(dot, boot_id));
+    boot_id != other_boot_id
+        && !history.is_of_live_boot(dot)
+        && (history.is_of_live_boot(other) || (is_known(dot, other_boot_id) && !is_known(other, boot_id)))
+}
+
 /// Returns the entry that the key's row shows, and its standing. `entries` must not be empty.
 ///
-/// Concurrent entries agree if all have one state, and the running ones of the live boot differ only in verdicts.
+/// Concurrent entries agree if all have one state, and the running ones differ only in verdicts, apart from those of an
+/// [earlier boot](is_of_earlier_boot).
 pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -> (Entry<'a>, Standing) {
     let get_write_dot = |entry: &Entry<'_>| entry.change.get_write_dot(entry.dot);
     let get_state = |entry: &Entry<'_>| entry.change.content.map(|content| content.state);
@@ -150,6 +161,11 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
         })
     };
     let candidates = || entries.iter().filter(|entry| !is_obsolete(entry));
+    let is_of_last_boot = |entry: &Entry<'_>| {
+        history.is_of_live_boot(entry.dot)
+            || (get_standing(entry) != Standing::Removed
+                && !candidates().any(|other| is_of_earlier_boot(history, entry.dot, other.dot)))
+    };
     let get_priority = |entry: &&Entry<'_>| {
         let (standing, is_running) = (get_standing(entry), get_state(entry) == Some(State::Running as u8));
         let is_failing = !entry.change.is_routable();
@@ -157,6 +173,7 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
             standing != Standing::Removed,
             !is_running,
             standing == Standing::Current,
+            is_of_last_boot(entry),
             is_failing,
             entry.dot.version,
             entry.dot,
@@ -168,7 +185,7 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
         Some((Content { health: &[], ..entry.change.content? }, ttl_seconds, check))
     };
     let disagrees = |other: &Entry<'a>| {
-        let is_rival = get_state(other) == Some(State::Running as u8) && history.is_of_live_boot(other.dot);
+        let is_rival = get_state(other) == Some(State::Running as u8) && is_of_last_boot(other);
         get_state(other) != get_state(&shown)
             || other.change.has_conflict_verdict()
             || (is_rival && get_written_fields(other) != get_written_fields(&shown))
@@ -180,6 +197,14 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
 }
 
 impl Replica {
+    /// Returns whether an entry of `boot_id` has a sibling of another boot that no writer of `boot_id` has in its past.
+    pub(crate) fn has_unordered_siblings(&self, boot_id: u64) -> bool {
+        let is_of_boot = |entry: &OwnedEntry| self.history.find_boot_id(entry.dot) == Some(boot_id);
+        let is_unordered =
+            |entry: &OwnedEntry| !is_of_boot(entry) && !self.history.is_known_to_boot(entry.dot, boot_id);
+        self.siblings.iter_keys().any(|(_, entries)| entries.iter().any(is_of_boot) && entries.iter().any(is_unordered))
+    }
+
     /// Passes the entries of `id` to `modify`, drops those that are then superseded, and writes the key's row.
     #[cold]
     pub(super) fn update_key(&mut self, store: &mut Store, id: &str, modify: impl FnOnce(&mut Vec<OwnedEntry>)) {

@@ -248,9 +248,11 @@ impl History {
 
     /// Adds the `records` whose bases have only known writers, and their dots. Returns whether any was new.
     pub(crate) fn insert_records<'a>(&mut self, records: impl IntoIterator<Item = &'a WriterRecord>) -> bool {
-        let previous_count = self.lineage.count_records();
+        let (previous_count, mut extends_other_boot) = (self.lineage.count_records(), false);
         for record in records {
             if !self.lineage.contains(record.id) && self.lineage.insert_record(record) {
+                extends_other_boot = extends_other_boot
+                    || (record.boot_id != self.live_boot_id && self.has_writer_below(record.boot_id, record.start));
                 self.seen.insert(record.get_dot());
             }
         }
@@ -258,6 +260,8 @@ impl History {
         if is_any_new {
             self.update_order();
             self.update_completeness();
+            // A further writer of an ended boot can order siblings: see `Self::is_known_to_boot`.
+            self.changes.has_new_standings |= self.lineage.is_forked() && extends_other_boot;
             self.changes.has_new_settings |= self.lineage.is_forked() && self.get_removal().is_some();
         }
         is_any_new
@@ -417,9 +421,13 @@ impl History {
 
     /// Returns whether a writer of the live boot starts below `version`.
     pub(crate) fn has_live_writer_below(&self, version: u64) -> bool {
+        self.has_writer_below(self.live_boot_id, version)
+    }
+
+    fn has_writer_below(&self, boot_id: u64, version: u64) -> bool {
         let legacy = self.get_legacy().map(|legacy| (legacy.epoch.boot_id, 0));
         let mut writers = self.lineage.iter_records().map(|record| (record.boot_id, record.start)).chain(legacy);
-        writers.any(|(boot_id, start)| boot_id == self.live_boot_id && start < version)
+        writers.any(|(writer_boot_id, start)| writer_boot_id == boot_id && start < version)
     }
 
     /// Forgets the keys of the deletes that `kept_count` others follow, as far as no earlier change is missing.
@@ -517,14 +525,27 @@ impl History {
         forgotten.chain(self.deletes.find_tombstones(id, 0)).map(|dot| dot.version).max().unwrap_or(0)
     }
 
+    /// Returns the boot that has written `dot`. An earlier release records only its last one.
+    #[inline]
+    pub(crate) fn find_boot_id(&self, dot: Dot) -> Option<u64> {
+        match self.lineage.find_record(dot.writer) {
+            Some(record) => Some(record.boot_id),
+            None => {
+                let LegacyState { epoch, .. } = self.get_legacy()?;
+                (dot.version >= epoch.min_routable_version).then_some(epoch.boot_id)
+            }
+        }
+    }
+
     #[inline]
     pub(crate) fn is_of_live_boot(&self, dot: Dot) -> bool {
-        match self.lineage.find_record(dot.writer) {
-            Some(record) => record.boot_id == self.live_boot_id,
-            None => self.get_legacy().is_some_and(|LegacyState { epoch, .. }| {
-                epoch.boot_id == self.live_boot_id && dot.version >= epoch.min_routable_version
-            }),
-        }
+        self.find_boot_id(dot) == Some(self.live_boot_id)
+    }
+
+    /// Returns whether the seen `dot` is before a writer of `boot_id`, which proves that this boot has run after it.
+    pub(crate) fn is_known_to_boot(&self, dot: Dot, boot_id: u64) -> bool {
+        let mut records = self.lineage.iter_records().filter(|record| record.boot_id == boot_id);
+        records.any(|record| self.lineage.is_before_writer(dot, record.id))
     }
 
     /// Returns whether any change is of the live boot.

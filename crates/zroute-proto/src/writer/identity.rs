@@ -140,7 +140,9 @@ impl LocalWriter {
         record.min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
         let min_start = Self::get_min_writer_start(cx).max(cx.replicas.get_table_writers().min_verified_version);
         record.start = record.start.max(min_start);
-        let changes_standings = history.would_change_standings(record.min_verified_version);
+        // Once this boot has ended, only such a record shows that it has run after the siblings of its rows.
+        let changes_standings = history.would_change_standings(record.min_verified_version)
+            || cx.replicas[cx.env.own_index].replica.has_unordered_siblings(process.boot_id);
         (self.identity.writer, self.identity.start) = (id, record.start);
         self.identity.directory_start = self.identity.directory_start.min(record.start);
         (self.next_version, self.committed_end) = (record.start + 1, record.start + 1);
