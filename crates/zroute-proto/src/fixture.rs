@@ -10,7 +10,7 @@ use crate::config::{Config, Contacts};
 use crate::data::change::{Change, Content};
 use crate::data::change_set::ChangeSet;
 use crate::data::label::NodeId;
-use crate::data::page::PageReply;
+use crate::data::page::{PageReply, ReplyScope};
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
 use crate::data::store::Store;
@@ -150,7 +150,7 @@ impl Replica {
     pub(crate) fn build_snapshot(&self, store: &Store, seen: &DotSet) -> Snapshot {
         let (mut skipped, mut pages) = (seen.clone(), Vec::new());
         loop {
-            match self.build_page(store, seen, &skipped, usize::MAX) {
+            match self.build_page(store, seen, &skipped, usize::MAX, ReplyScope::Changes) {
                 PageReply::Page(page) => {
                     skipped.insert_all(&page.covered);
                     pages.push(page.snapshot);

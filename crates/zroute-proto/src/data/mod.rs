@@ -11,6 +11,7 @@ mod columns;
 pub(crate) mod compact;
 pub(crate) mod compression;
 mod decoder;
+mod difference;
 mod encoder;
 pub(crate) mod forks;
 pub(crate) mod health;

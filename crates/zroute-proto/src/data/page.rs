@@ -101,6 +101,15 @@ impl Page {
     }
 }
 
+/// What a last reply must tell of the dots that its receiver has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReplyScope {
+    /// Which of them the sender holds, as a comparison of two replicas needs.
+    State,
+    /// Only what the unseen dots have ended, so the reply may be a [difference](super::difference).
+    Changes,
+}
+
 /// The answer to a [`PageRequest`].
 #[derive(Debug)]
 pub(crate) enum PageReply {
@@ -132,7 +141,14 @@ impl<'a> From<Entry<'a>> for EntryKey<'a> {
 
 impl Replica {
     /// Builds the reply for a peer that has the dots `seen`. The entries of `skipped`, which includes those, are left out.
-    pub(crate) fn build_page(&self, store: &Store, seen: &DotSet, skipped: &DotSet, max_bytes: usize) -> PageReply {
+    pub(crate) fn build_page(
+        &self,
+        store: &Store,
+        seen: &DotSet,
+        skipped: &DotSet,
+        max_bytes: usize,
+        scope: ReplyScope,
+    ) -> PageReply {
         let max_bytes = max_bytes.min(MAX_PAGE_BYTES);
         let is_selected = |writer_id, version| !skipped.contains(WriterId(writer_id).get_dot(version));
         let start = self.get_seen().difference(skipped).iter().next().unwrap_or(Dot::MAX);
@@ -154,8 +170,15 @@ impl Replica {
             builder.push_entry(&entry);
         }
         let last = builder.finish(self);
-        let held = if skipped.is_empty() { last.sent.clone() } else { self.list_held_dots(store) };
-        PageReply::Last(Box::new(Snapshot { held, history: self.history.copy_unseen(seen), ..last }))
+        let history = self.history.copy_unseen(seen);
+        let held = if skipped.is_empty() {
+            last.sent.clone()
+        } else if scope == ReplyScope::Changes && skipped == seen && self.can_send_difference(&history) {
+            last.seen.difference(&history.described).union(&last.sent)
+        } else {
+            self.list_held_dots(store)
+        };
+        PageReply::Last(Box::new(Snapshot { held, history, ..last }))
     }
 
     /// Applies the staged entries that the sender of `last` still holds. Each page is freed once it is applied, since

@@ -249,9 +249,18 @@ impl Replica {
         }
     }
 
-    /// Returns the entries that the sender of `snapshot` has seen and no longer holds.
+    /// Returns the entries that the sender of `snapshot` has seen and no longer holds. Of a difference, it may omit those
+    /// that the entries of `snapshot` replace.
     pub(crate) fn list_ended_entries(&self, store: &Store, snapshot: &Snapshot) -> Vec<(Dot, String)> {
-        let ended = self.iter_entries(store, |dot| !snapshot.held.contains(dot) && snapshot.seen.contains(dot));
+        if snapshot.held == snapshot.seen {
+            return Vec::new();
+        }
+        let deletes = snapshot.list_difference_deletes();
+        let is_ended = |Entry { dot, change, .. }: &Entry<'_>| {
+            !snapshot.held.contains(*dot) || deletes.is_deleted(change.id, *dot)
+        };
+        let may_have_ended = |dot| (!deletes.is_empty() || !snapshot.held.contains(dot)) && snapshot.seen.contains(dot);
+        let ended = self.iter_entries(store, may_have_ended).filter(is_ended);
         ended.map(|entry| (entry.dot, entry.change.id.to_owned())).collect()
     }
 
@@ -259,7 +268,10 @@ impl Replica {
     pub(crate) fn finish_merge(&mut self, store: &mut Store, snapshot: &Snapshot) {
         self.history.insert_entries(&snapshot.history);
         let mut ended = self.list_ended_entries(store, snapshot);
-        if snapshot.history.count_entries() > 0 {
+        // A difference's sender has seen all entries of a replica that lacks only its dots.
+        if snapshot.history.count_entries() > 0
+            && !(snapshot.is_difference() && snapshot.seen.is_superset(self.get_seen()))
+        {
             let unseen = self.iter_entries(store, |dot| !snapshot.seen.contains(dot));
             let deleted = unseen.filter(|entry| self.history.is_deleted(entry.change.id, entry.dot));
             ended.extend(deleted.map(|entry| (entry.dot, entry.change.id.to_owned())));

@@ -20,7 +20,7 @@ pub struct Snapshot {
     pub owner: NodeId,
     /// Dots that the sender has seen.
     pub seen: DotSet,
-    /// Dots of the sender's rows.
+    /// Dots of the sender's rows. That of a [difference](super::difference) also has all dots that the receiver had seen.
     pub held: DotSet,
     /// Dots of `entries`.
     pub sent: DotSet,
@@ -99,9 +99,9 @@ impl SnapshotValidator {
     /// Checks the sets against each other.
     pub(crate) fn new(snapshot: &Snapshot) -> Result<Self, InputError> {
         let Snapshot { seen, held, sent, history, .. } = snapshot;
-        let (held_count, range_count) = (held.count_dots(), seen.count_ranges());
-        if held_count > MAX_SNAPSHOT_ENTRIES as u64 || range_count > MAX_VERSION_RANGES {
-            let detail = format!("a snapshot has {held_count} entries and {range_count} version ranges");
+        let (entry_count, range_count) = (sent.count_dots(), seen.count_ranges());
+        if entry_count > MAX_SNAPSHOT_ENTRIES as u64 || range_count > MAX_VERSION_RANGES {
+            let detail = format!("a snapshot has {entry_count} entries and {range_count} version ranges");
             return Err(RejectionReason::TooLarge.with_detail(detail));
         }
         if !seen.is_superset(held) || !held.is_superset(sent) || !history.is_valid(seen) {

@@ -47,7 +47,14 @@ impl ReplicaStore {
 
     /// Returns the most that merging `snapshot` and the staged pages of `transfer` can write.
     pub(super) fn measure_merge(&self, index: OwnerIndex, snapshot: &Snapshot, transfer: &Transfer) -> Usage {
-        let row_count = self.store.iter_rows(index, |dot| !snapshot.held.contains(dot)).count();
+        let row_count = if snapshot.is_difference() {
+            // Each dot that is not held and each tombstone ends one row at most.
+            let unheld_count = snapshot.seen.difference(&snapshot.held).count_dots() as usize;
+            let ended_count = unheld_count.saturating_add(snapshot.history.count_entries());
+            ended_count.min(self.store.get_table(index).get_row_count(index))
+        } else {
+            self.store.iter_rows(index, |dot| !snapshot.held.contains(dot)).count()
+        };
         measure_entries(snapshot, transfer)
             + Usage { row_count, byte_count: self.members[index].replica.siblings.count_bytes() }
     }
@@ -110,9 +117,9 @@ impl ReplicaStore {
             };
             Some((delete?, change.id.to_owned()))
         };
-        let mut deletes = Vec::from_iter(
-            replica.iter_entries(&self.store, |dot| !snapshot.held.contains(dot)).filter_map(find_delete),
-        );
+        let held = replica.resolve_held_dots(&self.store, snapshot);
+        let mut deletes =
+            Vec::from_iter(replica.iter_entries(&self.store, |dot| !held.contains(dot)).filter_map(find_delete));
         let drains =
             snapshot.history.settings.iter().filter(|entry| entry.key == SettingKey::Drain && entry.is_enabled);
         let drain_id = || ControlChange::Setting { key: SettingKey::Drain, is_enabled: true }.format_id();
@@ -156,10 +163,11 @@ impl ReplicaStore {
         self.find_storage_excess(env, index, measure_entries(snapshot, transfer))?;
         let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
         let added = Usage::sum_upserts(entries.map(|(_, change)| change));
-        let mut kept_versions = snapshot.held.difference(&snapshot.sent);
+        let replica = &self.members[index].replica;
+        let mut kept_versions = replica.resolve_held_dots(&self.store, snapshot).difference(&snapshot.sent);
         transfer.get_pages().iter().for_each(|page| kept_versions = kept_versions.difference(&page.sent));
         let replaced_versions = snapshot.seen.difference(&kept_versions);
-        let replaced = self.members[index].replica.iter_entries(&self.store, |dot| replaced_versions.contains(dot));
+        let replaced = replica.iter_entries(&self.store, |dot| replaced_versions.contains(dot));
         self.find_storage_excess(
             env,
             index,

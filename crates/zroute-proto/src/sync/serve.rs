@@ -9,7 +9,7 @@ use zroute_table::MAX_OWNERS;
 
 use super::{Context, Session, Synchronizer};
 use crate::data::label::NodeId;
-use crate::data::page::{Page, PageReply, PageRequest};
+use crate::data::page::{Page, PageReply, PageRequest, ReplyScope};
 use crate::data::snapshot::Snapshot;
 use crate::identity::dots::DotSet;
 use crate::limits::MAX_PAGE_BYTES;
@@ -180,7 +180,14 @@ impl Synchronizer {
                     && cx.links.get(connection).is_some_and(Link::is_in_region)
                     && self.sessions.get(&connection).is_some_and(is_busy);
                 let built_bytes = if is_small { MAX_REGION_PAGE_BYTES } else { usize::MAX };
-                match self.build_and_cache_page(cx, member, seen, &skipped, [max_bytes, built_bytes]) {
+                match self.build_and_cache_page(
+                    cx,
+                    member,
+                    seen,
+                    &skipped,
+                    [max_bytes, built_bytes],
+                    ReplyScope::Changes,
+                ) {
                     Some(PageReply::Page(page)) => FetchReply::Page(page),
                     Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
                     None => FetchReply::Unavailable,
@@ -197,13 +204,17 @@ impl Synchronizer {
         seen: &DotSet,
         skipped: &DotSet,
         [max_bytes, built_bytes]: [usize; 2],
+        scope: ReplyScope,
     ) -> Option<PageReply> {
         let max_page_bytes = cx.env.config.page_limits.max_page_bytes.min(built_bytes);
-        let (page, is_final) = match member.replica.build_page(cx.replicas.get_store(), seen, skipped, max_page_bytes) {
-            PageReply::Last(last) if last.entries.len() <= max_bytes => return Some(PageReply::Last(last)),
-            PageReply::Last(last) => (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true),
-            PageReply::Page(page) => (*page, false),
-        };
+        let (page, is_final) =
+            match member.replica.build_page(cx.replicas.get_store(), seen, skipped, max_page_bytes, scope) {
+                PageReply::Last(last) if last.entries.len() <= max_bytes => return Some(PageReply::Last(last)),
+                PageReply::Last(last) => {
+                    (member.replica.convert_to_page(cx.replicas.get_store(), *last, skipped), true)
+                }
+                PageReply::Page(page) => (*page, false),
+            };
         let selected = page.select_entries(skipped, max_bytes);
         self.page_cache.insert_page(cx.env.now, member.index, page, is_final);
         selected.map(|page| PageReply::Page(Box::new(page)))
@@ -237,14 +248,15 @@ impl Synchronizer {
         let reply = match cx.get_owner(owner).filter(|member| member.accepts_rows() && !member.replica.is_loading) {
             Some(member) if source == owner && cx.replicas.is_awaiting_table_space(member.index) => {
                 let (replica, store) = self.page_cache.get_or_create_recovery_copy(cx.env.now, cx.replicas, member);
-                Some(replica.build_page(store, &seen, &skipped, max_bytes))
+                Some(replica.build_page(store, &seen, &skipped, max_bytes, ReplyScope::State))
             }
             Some(member) if !member.is_partly_applied() && (member.can_serve() || source == owner) => {
                 // A recovery starts again at a page of an earlier state than the previous one.
                 let is_current = |page: &Snapshot| page.seen == *member.replica.get_seen();
                 let cached = self.page_cache.find_page(member.index, is_current, &skipped, max_bytes);
-                (cached.map(|page| PageReply::Page(Box::new(page))))
-                    .or_else(|| self.build_and_cache_page(cx, member, &seen, &skipped, [max_bytes, usize::MAX]))
+                (cached.map(|page| PageReply::Page(Box::new(page)))).or_else(|| {
+                    self.build_and_cache_page(cx, member, &seen, &skipped, [max_bytes, usize::MAX], ReplyScope::State)
+                })
             }
             _ => None,
         };

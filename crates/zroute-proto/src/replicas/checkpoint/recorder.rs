@@ -12,7 +12,7 @@ use zroute_table::{OwnerIndex, RegionIndex};
 use super::get_author;
 use crate::checkpoint::{CheckpointWrite, Frame, FrameBuilder, Record, RowPage};
 use crate::data::label::NodeId;
-use crate::data::page::PageReply;
+use crate::data::page::{PageReply, ReplyScope};
 use crate::data::replica::Replica;
 use crate::data::rope::Rope;
 use crate::data::snapshot::Snapshot;
@@ -475,17 +475,18 @@ impl ReplicaStore {
         }
         let (is_first, cause) = (copy.covered.is_empty(), copy.cause);
         let max_bytes = env.config.page_limits.max_page_bytes.min(MAX_PAGE_BYTES);
-        let snapshot = match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes) {
-            PageReply::Page(page) => {
-                page.snapshot.history.records.iter().for_each(|record| saved.insert(record.get_dot()));
-                recorder.copy = Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy });
-                page.snapshot
-            }
-            PageReply::Last(snapshot) => {
-                saved.insert_all(&snapshot.seen);
-                *snapshot
-            }
-        };
+        let snapshot =
+            match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes, ReplyScope::Changes) {
+                PageReply::Page(page) => {
+                    page.snapshot.history.records.iter().for_each(|record| saved.insert(record.get_dot()));
+                    recorder.copy = Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy });
+                    page.snapshot
+                }
+                PageReply::Last(snapshot) => {
+                    saved.insert_all(&snapshot.seen);
+                    *snapshot
+                }
+            };
         let row_count = snapshot.sent.count_dots() as usize;
         let page = self.create_page(replica, region, expires_at_ms, snapshot);
         let byte_count = recorder.push_page(RowPage { is_first, is_last: recorder.copy.is_none(), ..page });

@@ -152,7 +152,7 @@ impl ReplicaStore {
         replica.prepare_entries(last).then_some(())?;
         // New rows get their standings as they are stored.
         replica.history.changes.has_new_standings &= self.store.table.get_row_count(index) > 0;
-        self.store.table.reserve_owner_rows(index, last.held.count_dots() as usize);
+        self.store.table.reserve_owner_rows(index, upper_bound.row_count);
         replica.apply_entries(&mut self.store, iter_entries());
         replica.finish_merge(&mut self.store, last);
         Some(())

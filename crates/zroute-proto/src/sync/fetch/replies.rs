@@ -83,7 +83,7 @@ impl Synchronizer {
     ) {
         let is_loading = cx.replicas[index].replica.is_loading;
         // The report of merges is enough for small owners, of which a start fetches thousands.
-        let is_large = is_loading || reply.get_snapshot().held.count_dots() > MERGED_SLICE_ENTRIES as u64;
+        let is_large = is_loading || cx.replicas.get_table().get_row_count(index) > MERGED_SLICE_ENTRIES;
         let relay_link = is_loading.then(|| self.find_relay_link(cx, index, connection)).flatten();
         let Some(fetch) = self.fetches.get_mut(&index) else { return };
         (fetch.in_flight, fetch.is_merging, fetch.due_at) = (None, false, cx.env.now);
