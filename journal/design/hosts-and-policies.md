@@ -37,3 +37,7 @@ Three runs on an idle machine, of `--example hosts` and `--example benchmark`.
 | The same with a load average of 30, one run | 671 ns; 631 ns; 513 ns |
 | Reopening a table of 500,000 rows with a million hosts | 1.0 to 1.2 s |
 | A plain pick among apps of Zipf popularity, before; after | 2.58 to 2.76 million/s; 2.57 to 3.03 million/s |
+
+A later profile found no cheap gain. Of a host lookup, 49% waits for the bucket and 31% for the entry. Prefetching the overflow bucket too gave 390 to 582 ns for an
+exact host, against 410 to 517 without, in four alternating runs at a load average of about 70. A plain pick took 711 to 801 ns there, with two or three misses,
+while the benchmark's control took 1,300 ns for three dependent loads.

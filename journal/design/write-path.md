@@ -89,3 +89,19 @@ steady bulk traffic would then stretch a heal of 3,000 owners to over 3 minutes.
 
 In the same run, one owner's rows reached half of the nodes after 2.7 s. Each spent 66 ms on validation and 130 ms on the apply, and the hypervisor took a third of the hosts' time. So the CPU alone
 needs 1.4 s there, and starts its larger part only after the last byte.
+
+## Ten concurrent writes of 250,000 rows
+
+One observation had 14 to 16 s for these, against 8 to 9 s on 0.3.0. Its workload was not recorded, and none of the following reproduces it. The write limits were raised, since
+eight writes get 429 otherwise. The runs alternate, at a load average of 40 to 70.
+
+| Seconds until the last reply | 0.3.0 | 56894347 |
+| --- | --- | --- |
+| The same ids with other weights, in one app | 8.4, 8.5, 8.2 | 6.2, 3.7, 5.8 |
+| The same with two peers | 13.7, 8.7 | 7.9, 5.9 |
+| As replacements | 8.4, 7.2 | 5.7, 6.7 |
+| In 50,000 apps; another app in each write; an app for each row | 5.8; 9.2; 8.6 | 4.9; 5.6; 6.0 |
+| Distinct metadata of 10 bytes; of 120 | 11.5; 25.0 | 5.3; 18.5 |
+| With leases | 29.4, 32.8 | 23.6, 24.2 |
+
+With leases, 29% of the samples are in `memcmp`, and the next largest are `BTreeMap` operations and the local writer's lookups. That was not optimized.

@@ -6,6 +6,6 @@
 | K781 | A phase waits for its 500 requests | It had 379, which counted as a violation. The bounds on the shares are unchanged |
 | K510, and two other scripts that search a thread by name | They skip threads that have ended | A start now has threads that end within milliseconds |
 | `buffered_set_matches_a_plain_set` | The model reports whether the moved row was present | It also required the destination to be absent, so a second move of one key failed at random |
-| K78, with 100,000 rows | It is an open bug again | The filter takes 4.7 to 5.2 ms against a limit of 5, and took 2.3 to 4.1 ms when it was marked fixed. The cause is untraced. A wrong guess was the load of other cases: alone it took 5.21 ms |
+| K78, with 100,000 rows | It was an open bug again, until [the scan became three times faster](../bugs/capacity/k78-slow-picks.md) | The filter took 4.7 to 5.2 ms against a limit of 5, and 2.3 to 4.1 ms when it was first marked fixed. A wrong guess was the load of other cases: alone it took 5.21 ms |
 | K842 | The `history` thread is stopped only once it sleeps | It sends the first reply while it holds the lock of its file. Stopped there, it blocked the compaction for ever, and the script hung once |
 | K260 | A starved hub that has had less than its 2 ms of CPU time in each step gets the rest in the next step | The step was 2 ms of wall time. With 61 runnable threads on 32 cores, one hub's own table turned stale. On an idle machine a hub gets more than 2 ms, so nothing changes there |
