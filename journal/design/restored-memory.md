@@ -111,7 +111,7 @@ Each test is in `reverts.rs` unless a path is given.
 | 30005782 (1), 30008317 (1) | A reported restore changes the table's id, so a pending verification took the process's own writers for inherited ones | The process remembers its ids | `reported_revert_keeps_the_rows_of_a_start_*` |
 | 31006578 | A copy's writer raised that threshold above the process's own writers, which only the table's id exempted | A writer that follows an own one raises nothing | `merge_of_a_copy_leaves_*` |
 | 30006062 (1) | A peer waited 10 s for the dots of an answer by the abandoned run | A new writer makes it ask again | `replicas/tests.rs` |
-| 9204579 (1), 30010093 (1) | Two copies each lost one link and issued equally many records. Peers exchange no records with equal sequences, so neither saw the other's | The step of the sequence is a hash of the links, from 1 to 1,024 | `one_of_two_linked_copies_exits`. One of its 72 runs fails without the fix |
+| 9204579 (1), 30010093 (1) | Two copies each lost one link and issued equally many records. Peers exchange no records with equal sequences, so neither saw the other's | The step of the sequence is a hash of the links, from 1 to 1,024 | `one_of_two_linked_copies_exits_*`. One of its 72 runs fails without the fix |
 | 30006119 (1), 30006383 (1) | [Errors of the checkers](../test-changes/bugs.md) | | |
 | 33008378 (1) | **A reverted observer routed a row of an ended boot** beside the new boot's rows. Only a change of the last writer showed a reboot, and that had none yet | Its predecessors in that boot count too. The seed passes, but on a build with other protocol changes too | `replicas/live_boot.rs` |
 | 33000303 (1) | A node masks all owners beside a copy and its twice reverted original. They share an incarnation, by which the node keeps clock offsets, so probably their difference counts as its own suspension once its other old link has closed | **Open.** Next to try: an offset for each link while that is open | |

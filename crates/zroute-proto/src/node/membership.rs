@@ -172,11 +172,28 @@ impl Node {
             let origin = NodeId::from_name(&entry.record.node);
             let notice = self.get_state().is_joined().then(|| Notice::Record { origin, entry: entry.clone() });
             match (self.accept_entry(entry), notice) {
-                (Ok(true), Some(notice)) => self.flood_notice(&notice, origin, Some(connection)),
+                (Ok(true), Some(notice)) => {
+                    self.flood_notice(&notice, origin, Some(connection));
+                    if self.sync.is_disputed_link(connection) {
+                        self.send_to_issuer(&notice, origin, connection);
+                    }
+                }
                 (Ok(_), _) => {}
                 (Err(error), _) => self.links.reject_from_link(&mut self.env, connection, error, &[]),
             }
             self.dispatch_events();
+        }
+    }
+
+    /// Sends the `notice` of the new record of `origin` to the process that it names, if that is another neighbor than `source`.
+    /// A copy of that process's memory may have issued it, and flooding leads away from a record's origin.
+    fn send_to_issuer(&mut self, notice: &Notice, origin: NodeId, source: ConnectionId) {
+        let Some(member) = self.topology.get_member(origin) else { return };
+        let is_issuer = |link: &Link| {
+            link.peer.is_some_and(|peer| peer.id == origin && peer.incarnation == member.record.incarnation)
+        };
+        for connection in self.links.list_working_links(is_issuer).into_iter().filter(|other| *other != source) {
+            self.links.send_message(connection, Channel::Control, &Message::Notice(notice.encode()));
         }
     }
 

@@ -193,6 +193,9 @@ impl Synchronizer {
         if let Some(connection) = preferred.or_else(|| candidates.choose(&mut cx.env.rng).copied()) {
             self.send_digest(cx, connection, true);
         }
+        if cx.state.get_phase() == Phase::Ready {
+            self.check_dispute(cx);
+        }
     }
 
     /// Tells the parent what this node had committed a round ago. A parent rarely compares with a given child, so a last

@@ -12,6 +12,7 @@ use zroute_table::OwnerIndex;
 
 pub(crate) use self::anti_entropy::OwnHeadDiffers;
 use self::confirmation::OpenQuery;
+use self::disputes::Dispute;
 use self::fetch::Fetch;
 use self::head_requests::HeadRequests;
 pub(crate) use self::holders::HolderCheck;
@@ -39,6 +40,7 @@ use crate::wire::{FetchRequest, MapEntry, Routed};
 
 mod bypass;
 mod confirmation;
+mod disputes;
 mod fetch;
 mod head_requests;
 mod holders;
@@ -108,6 +110,9 @@ pub(crate) struct Synchronizer {
     delayed_owners: BTreeSet<OwnerIndex>,
     /// The link for the next round of anti-entropy, if not a random one.
     preferred_link: Option<ConnectionId>,
+    /// What the last round has found, and its link if the round before has found it too.
+    dispute: Option<Dispute>,
+    disputed_link: Option<ConnectionId>,
     /// The link whose fetch requests were served last.
     served_link: Option<ConnectionId>,
     /// Unanswered queries, at most one from each member.

@@ -566,19 +566,12 @@ fn list_surviving_copies(timeout: std::time::Duration) -> Result<Vec<(HostIndex,
     Ok(survivors)
 }
 
-/// The original and the copy can each end with a link to another peer, after equally many link records.
+/// K861. The original and the copy can each end as the parent of another peer, after equally many link records. Neither
+/// peer floods its parent's records to the other.
 #[test]
-fn one_of_two_linked_copies_exits() -> TestResult {
-    assert_eq!(list_surviving_copies(seconds(120.0))?, []);
+fn one_of_two_linked_copies_exits_within_19_seconds() -> TestResult {
+    assert_eq!(list_surviving_copies(seconds(19.0))?, [], "both copies run");
     Ok(())
-}
-
-/// K861. Each peer floods its copy's records to nobody, so they meet only when the peer with the lower sequence
-/// happens to compare its link map with the other.
-#[test]
-#[should_panic(expected = "both copies run")]
-fn one_of_two_linked_copies_exits_within_19_seconds() {
-    assert_eq!(list_surviving_copies(seconds(19.0)).unwrap(), [], "both copies run");
 }
 
 /// K752. The copy is fenced before host 0 has any of its heartbeats, and the original does not know of the stop.
