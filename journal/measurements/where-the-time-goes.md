@@ -85,3 +85,7 @@ At 10,000 changes/s the threads computed for only 8% of the time, but 37 agents 
 
 **What stands in the way.** A merge of a small difference still scans the owner's rows three times, so a node that has fallen behind pays about 30 times as much for each change as one that has not.
 Until catching up costs about what the missed changes cost, the backlog cannot drain near capacity.
+
+## Run 4: aa3f6565 beside 0.3.0, with 1,500 agents
+
+**The question.** Once a fetch costs only its missed changes, does a fleet with 38 agents on each host recover from 10,000 changes/s, as 0.3.0 does? Half of the testbed has the same CPU time for each agent.
