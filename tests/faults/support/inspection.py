@@ -2,8 +2,8 @@
 
 import contextlib
 import json
-from collections.abc import Iterable
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
