@@ -68,7 +68,7 @@ struct RunOptions {
 }
 
 fn run_phases(options: RunOptions, fleet: Arc<Fleet>) -> Result<()> {
-    let mut workload = Workload::new(options.row_count, options.node_count);
+    let mut workload = Workload::new(options.row_count);
     let observations = Arc::new(Observations::new(options.node_count, workload.rows.len()));
     let environment =
         Environment { fleet: fleet.clone(), observations: observations.clone(), options: options.adapter };

@@ -1,4 +1,4 @@
-//! Deterministic rows and changes. Node `id % node_count` owns row `id`.
+//! Deterministic rows and changes.
 
 use std::net::Ipv6Addr;
 
@@ -29,7 +29,7 @@ pub(crate) struct Workload {
 
 impl Workload {
     /// The sizes of the apps follow a Zipf distribution with exponent 1.
-    pub(crate) fn new(row_count: u32, node_count: usize) -> Self {
+    pub(crate) fn new(row_count: u32) -> Self {
         let mut random = fastrand::Rng::with_seed(SEED);
         let mut total_weight = 0.0;
         let cumulative_weights: Vec<f64> = (1..=row_count.div_ceil(ROWS_PER_APP))
@@ -41,9 +41,16 @@ impl Workload {
         let create_row = |id: u32| {
             let weight = random.f64() * total_weight;
             let app_rank = cumulative_weights.partition_point(|cumulative| *cumulative < weight);
-            let owner_index = (id as usize % node_count) as u16;
-            let address =
-                Ipv6Addr::new(0xfdaa, 0, app_rank as u16, 0xa7b, owner_index, random.u16(..), random.u16(..), 2);
+            let address = Ipv6Addr::new(
+                0xfdaa,
+                0,
+                app_rank as u16,
+                0xa7b,
+                random.u16(..0x100),
+                random.u16(..),
+                random.u16(..),
+                2,
+            );
             let (app, address) = (format!("app-{app_rank}"), address.to_string());
             Row { id, app, address, port: random.u16(8000..9000), state: "running".into(), version: 1 }
         };

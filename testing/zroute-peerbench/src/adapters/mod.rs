@@ -39,7 +39,7 @@ pub(crate) struct AdapterOptions {
     /// Its program
     #[arg(long, value_name = "FILE")]
     binary: PathBuf,
-    /// Corrosion's database of the initial rows; it is created if it does not exist, and is valid for one --rows and --nodes
+    /// Corrosion's database of the initial rows; it is created if it does not exist, and is valid for one value of --rows
     #[cfg(feature = "corrosion")]
     #[arg(long, value_name = "FILE", default_value = "corrosion-backup.db")]
     corrosion_backup: PathBuf,
