@@ -303,6 +303,12 @@ impl Simulation {
             let view = &self.evidence.views[host].owners[owner];
             if self.scanner.previous[owner].is_known && !view.is_known {
                 self.evidence.owners[owner].last_purge_time = self.fleet.now;
+                // The purge can end the verification of the host's inherited rows, which propagates like a write.
+                let own = self.evidence.get_owner(host);
+                let own_views = [&self.scanner.previous[own], &self.evidence.views[host].owners[own]];
+                if own_views.iter().any(|view| view.iter_rows().any(|(_, row)| row.is_in_conflict)) {
+                    self.evidence.last_write_time = self.fleet.now;
+                }
             }
             for &key in &view.withdrawn_keys {
                 self.evidence.owners[owner].keys[key].was_withdrawn = true;

@@ -134,3 +134,20 @@ fn server_under_a_removed_name_is_drained_only_if_its_own_disk_says_so() -> Test
     }
     Ok(())
 }
+
+/// The purge ends the verification long after the last action, and the other region learns of that one delay later.
+#[test]
+fn purge_of_the_last_silent_member_routes_the_inherited_rows() -> TestResult {
+    let (owner, dead_member) = (1, 2);
+    for seed in 0..8 {
+        let mut simulation = create_fleet(seed, 40.0)?;
+        simulation.apply_action(Action::Kill(dead_member))?;
+        simulation.run_for(seconds(0.03 * seed as f64))?;
+        simulation.restart_agent(owner, DiskState::Empty)?;
+        simulation.run_until_converged()?;
+        assert_eq!(simulation.get_conflicting_keys(owner, owner), INITIAL_KEYS);
+        simulation.wait_until(seconds(60.0), |simulation| simulation.is_routed_everywhere(owner, &INITIAL_KEYS))?;
+        assert!(simulation.find_member(owner, dead_member).is_none());
+    }
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! Starts after a disk loss that did not ask the node which held the lost rows.
 
 use zroute_proto::wire::Phase;
-use zroute_sim::{Action, ClientWrite, DiskState, HostIndex, Simulation};
+use zroute_sim::{Action, ClientWrite, DiskState, FleetOptions, HostIndex, Simulation, Topology};
 use zroute_table::State;
 
 use crate::support::{INITIAL_KEYS, Scenario, TestResult, get_node_id, run_configured_scenario, run_scenario, seconds};
@@ -141,4 +141,27 @@ fn start_without_a_table_waits_for_a_live_holder_whose_path_leaves_the_link_map(
         assert_eq!(simulation.find_row(owner, owner, 0).unwrap().state, State::Stopped);
         simulation.run_until_converged().map(drop)
     })
+}
+
+/// K920: the late holder has the second of two lost writes, and answers provisionally until its fetch of the first has ended.
+#[test]
+#[should_panic(expected = "the inherited rows are routed only after")]
+fn inherited_rows_are_routed_within_two_seconds_of_the_return_of_a_holder_with_a_gap() {
+    let (neighbor, owner, holder) = (0, 1, 2);
+    let simulation = &mut Simulation::new(&FleetOptions::new(0, Topology::new(&[("nrt", 3)])));
+    simulation.form_fleet(&simulation.list_hosts()).unwrap();
+    simulation.apply_action(Action::Pause(holder)).unwrap();
+    for (key, unreachable_hosts) in [(2, &[neighbor, holder][..]), (3, &[neighbor])] {
+        simulation.cut_paths(0, &[owner], unreachable_hosts).unwrap();
+        simulation.start_instance(owner, key).unwrap();
+        simulation.run_for(seconds(0.002)).unwrap();
+        simulation.apply_action(Action::RemoveLinkFault(0)).unwrap();
+    }
+    simulation.restart_agent(owner, DiskState::Empty).unwrap();
+    simulation.run_for(seconds(30.0)).unwrap();
+    assert_eq!(simulation.get_conflicting_keys(owner, owner), INITIAL_KEYS);
+    simulation.apply_action(Action::Resume(holder)).unwrap();
+    let is_routed = |simulation: &Simulation| simulation.is_routed_everywhere(owner, &[0, 1, 3]);
+    let delay = simulation.wait_until(seconds(15.0), is_routed).unwrap();
+    assert!(delay < seconds(2.0), "the inherited rows are routed only after {delay:?}");
 }
