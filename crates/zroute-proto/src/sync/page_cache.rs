@@ -2,6 +2,8 @@
 //!
 //! A page stays true of every later state, so any requester can use the entries that it lacks. A node thus
 //! builds each page once for all its neighbors, and passes on the pages of a snapshot that it is still loading.
+//!
+//! Neighbors that have missed the same changes need the same difference, so the last one of each owner is kept too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,6 +22,8 @@ use crate::timers::{Time, millis};
 
 /// Above this size the oldest pages are dropped.
 const MAX_CACHED_BYTES: usize = 8 * MAX_PAGE_BYTES;
+/// The memory of the differences, which are dropped in each round of anti-entropy. Above it, no further one is kept.
+const MAX_DIFFERENCE_BYTES: usize = 4 << 20;
 const LIFETIME: Duration = millis(5000);
 
 #[derive(Debug)]
@@ -29,6 +33,19 @@ struct CachedPage {
     /// It has all entries that remained, so a last reply can replace the request that exhausts it.
     is_final: bool,
     expires_at: Time,
+}
+
+#[derive(Debug)]
+struct CachedDifference {
+    snapshot: Box<Snapshot>,
+    /// The [`Replica::digest`] of its state.
+    digest: u64,
+}
+
+impl CachedDifference {
+    fn count_bytes(&self) -> usize {
+        size_of::<Snapshot>() + self.snapshot.count_bytes()
+    }
 }
 
 /// A result of [`ReplicaStore::create_recovery_copy`], which is kept while the owner asks for its pages.
@@ -42,6 +59,8 @@ struct RecoveryCopy {
 pub(super) struct PageCache {
     pages: VecDeque<CachedPage>,
     byte_count: usize,
+    differences: BTreeMap<OwnerIndex, CachedDifference>,
+    difference_bytes: usize,
     recovery_copies: BTreeMap<NodeId, RecoveryCopy>,
 }
 
@@ -93,12 +112,36 @@ impl PageCache {
         })
     }
 
+    /// Keeps `snapshot`, which `replica` has just built, if it is a difference.
+    pub(super) fn insert_difference(&mut self, replica: &Replica, snapshot: &Snapshot) {
+        self.remove_difference(replica.index);
+        if self.difference_bytes + snapshot.count_bytes() <= MAX_DIFFERENCE_BYTES && snapshot.is_difference() {
+            let cached = CachedDifference { snapshot: Box::new(snapshot.clone()), digest: replica.digest };
+            self.difference_bytes += cached.count_bytes();
+            self.differences.insert(replica.index, cached);
+        }
+    }
+
+    /// Returns the difference between `replica` and a requester with the dots `seen`.
+    pub(super) fn find_difference(&self, replica: &Replica, seen: &DotSet) -> Option<&Snapshot> {
+        let CachedDifference { snapshot, digest } = self.differences.get(&replica.index)?;
+        let is_current =
+            (snapshot.owner, &snapshot.seen, *digest) == (replica.owner, replica.get_seen(), replica.digest);
+        (is_current && snapshot.history.described == snapshot.seen.difference(seen)).then_some(snapshot)
+    }
+
+    fn remove_difference(&mut self, index: OwnerIndex) {
+        self.difference_bytes -= self.differences.remove(&index).map_or(0, |cached| cached.count_bytes());
+    }
+
     pub(super) fn remove_owner(&mut self, index: OwnerIndex) {
+        self.remove_difference(index);
         self.retain_pages(|cached| cached.index != index);
     }
 
     pub(super) fn remove_expired_pages(&mut self, now: Time) {
         self.retain_pages(|cached| now < cached.expires_at);
+        (self.differences, self.difference_bytes) = Default::default();
         self.recovery_copies.retain(|_, copy| now < copy.expires_at);
     }
 

@@ -173,6 +173,11 @@ impl Synchronizer {
                 self.add_waiting_link(cx, member.index, connection);
                 self.describe_fetch(cx, member.index, connection)
             })
+        } else if let Some(difference) = self.page_cache.find_difference(replica, seen)
+            && request.page.skipped.is_empty()
+            && difference.entries.len() <= max_bytes
+        {
+            FetchReply::Snapshot(Box::new(difference.clone()))
         } else {
             find_cached_page().unwrap_or_else(|| {
                 let is_busy = |session: &Session| session.outstanding_reply_bytes >= REPLY_WINDOW_BYTES / 4;
@@ -189,7 +194,10 @@ impl Synchronizer {
                     ReplyScope::Changes,
                 ) {
                     Some(PageReply::Page(page)) => FetchReply::Page(page),
-                    Some(PageReply::Last(snapshot)) => FetchReply::Snapshot(snapshot),
+                    Some(PageReply::Last(snapshot)) => {
+                        self.page_cache.insert_difference(replica, &snapshot);
+                        FetchReply::Snapshot(snapshot)
+                    }
                     None => FetchReply::Unavailable,
                 }
             })

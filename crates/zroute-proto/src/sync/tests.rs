@@ -16,7 +16,7 @@ use crate::identity::dots::DotSet;
 use crate::link::LinkEvent;
 use crate::network::ConnectionId;
 use crate::replicas::{Confirmation, ReplicaEvent, StagedSlice};
-use crate::state::LifecycleState;
+use crate::state::{Class, LifecycleState};
 use crate::wire::{FetchReply, FetchRequest, Message};
 
 const CONNECTION: ConnectionId = ConnectionId(1);
@@ -169,6 +169,28 @@ fn owner_whose_staged_transaction_has_no_table_space_is_unavailable() {
         while cx.replicas.apply_next_staged(cx.env, &mut slice) {}
         assert!(cx.replicas[index].staged_bytes > 0);
         assert_eq!(sync.build_fetch_reply(cx, CONNECTION, &request), FetchReply::Unavailable);
+    });
+}
+
+#[test]
+fn requesters_that_lack_the_same_changes_share_one_difference() {
+    run_with_neighbor(|sync, cx, index| {
+        cx.replicas.mark_alive(cx.env, index, START);
+        cx.replicas.accept_head(cx.env, index, create_head(0), START);
+        let mut fetch_changes = |seen_count, change_count| {
+            for offset in 0..change_count {
+                cx.replicas.queue_transaction(cx.env, index, create_transaction(offset), Class::Live);
+            }
+            while cx.replicas.apply_next_live(cx.env) {}
+            let (seen, missing) = (create_coverage(seen_count), create_coverage(change_count));
+            let request = FetchRequest { owner: cx.replicas[index].id, seen, missing, page: PageRequest::default() };
+            let snapshot = sync.build_fetch_reply(cx, CONNECTION, &request).get_snapshot().unwrap().clone();
+            assert!(snapshot.is_difference());
+            assert_eq!(snapshot.sent, request.missing.difference(&request.seen));
+            snapshot.entries
+        };
+        let entries = [(1, 3), (1, 3), (2, 3), (2, 4)].map(|(seen_count, count)| fetch_changes(seen_count, count));
+        assert_eq!(entries[0].as_ptr(), entries[1].as_ptr());
     });
 }
 
