@@ -23,6 +23,8 @@ pub(crate) struct Processor {
     buffered_bytes: usize,
     /// Multiplies the cost of the work that grows with the number of members.
     pub(crate) member_factor: f64,
+    /// Multiplies the cost of a change.
+    pub(crate) change_factor: f64,
     /// The work for the inputs that the current step has read.
     step_work: WorkCounts,
     /// What the node's counters showed after the previous step.
@@ -47,6 +49,7 @@ impl Processor {
             socket_buffer_bytes,
             buffered_bytes: 0,
             member_factor: 0.0,
+            change_factor: 1.0,
             step_work: WorkCounts::default(),
             counters: WorkCounts::default(),
             work_times: Default::default(),
@@ -96,7 +99,11 @@ impl Processor {
         let mut step_time = Duration::ZERO;
         for work in Work::iter().filter(|work| counts[*work] > 0) {
             let time = work.get_cost() * counts[work] as u32;
-            let time = if work.grows_with_members() { time.mul_f64(self.member_factor) } else { time };
+            let time = match work {
+                Work::Change => time.mul_f64(self.change_factor),
+                _ if work.grows_with_members() => time.mul_f64(self.member_factor),
+                _ => time,
+            };
             self.work_times[work as usize] += time;
             step_time += time;
         }

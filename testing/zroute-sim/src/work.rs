@@ -43,6 +43,8 @@ pub(crate) enum Work {
     RequestedOwner,
     ServedSnapshot,
     MergedSnapshot,
+    /// A range in the versions of the rows that a snapshot's sender holds. The receiver is charged the work of both ends.
+    HeldRange,
 }
 
 impl Work {
@@ -61,6 +63,7 @@ impl Work {
             Self::RequestedOwner => 1500,
             Self::ServedSnapshot => 4000,
             Self::MergedSnapshot => 10_000,
+            Self::HeldRange => 450,
         })
     }
 
@@ -153,6 +156,8 @@ impl WorkCounts {
             Message::Merged(owners) => (Work::ReportedOwner, owners.len()),
             Message::FetchRequests(requests) => (Work::RequestedOwner, requests.len()),
             Message::FetchReplies(replies) => {
+                let snapshots = replies.iter().filter_map(|(_, reply)| reply.get_snapshot());
+                self[Work::HeldRange] += snapshots.map(|snapshot| snapshot.held.count_ranges()).sum::<usize>();
                 (Work::RequestedOwner, replies.iter().filter(|(_, reply)| reply.get_snapshot().is_none()).count())
             }
             _ => return,

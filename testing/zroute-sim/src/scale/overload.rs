@@ -75,6 +75,9 @@ pub struct OverloadOptions {
     /// The fraction of a core that each node's protocol thread gets.
     #[arg(long, default_value_t = 1.0, value_parser = parse_core_share)]
     pub core_share: f64,
+    /// Makes each node and each change stand for several of a fleet of this size, in CPU time. Owners then start with all their rows.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub emulated_nodes: Option<u16>,
     /// After each step, a protocol thread waits for a core for a random time of up to this many milliseconds.
     #[arg(long, default_value_t = 0)]
     pub max_stall_ms: u16,
@@ -101,6 +104,13 @@ pub struct OverloadOptions {
     pub tuning: Option<Tuning>,
 }
 
+impl OverloadOptions {
+    /// Returns how many nodes and changes each one stands for.
+    fn get_emulation_factor(&self) -> Option<f64> {
+        Some(f64::from(self.emulated_nodes?) / (self.regions.len() as f64 * f64::from(self.region_nodes)))
+    }
+}
+
 /// The results of [`measure_overload`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct OverloadReport {
@@ -123,7 +133,7 @@ pub struct OverloadReport {
 }
 
 /// Writes single rows at exponentially distributed intervals for one second. `cumulative_weights` is by owner.
-fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64], rate: u32) -> anyhow::Result<()> {
+fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64], rate: f64) -> anyhow::Result<()> {
     let (mut time, end) = (driver.fleet.now, driver.fleet.now + SECOND);
     while time < end {
         driver.run_until(time)?;
@@ -143,7 +153,7 @@ fn run_load(driver: &mut Driver, owners: &[HostIndex], cumulative_weights: &[f64
         )?;
         let submit = if state == State::Stopped { Driver::submit_stop } else { Driver::submit_write };
         submit(driver, owner, Write::Changes(builder.finish()?));
-        time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / f64::from(rate));
+        time += Duration::from_secs_f64(-(1.0 - driver.random.random::<f64>()).ln() / rate);
     }
     driver.run_until(end)
 }
@@ -157,6 +167,15 @@ fn submit_burst(driver: &mut Driver, owners: &[HostIndex], row_count: usize) -> 
             push_row(&mut builder, key, revision, State::Running, (app, get_address(key, 0)), PADDING_BYTES, None)?;
         }
         driver.submit_write(owner, Write::Changes(builder.finish()?));
+    }
+    Ok(())
+}
+
+/// Writes each row of each owner twice in a row, so that no two rows have consecutive versions, as after a long load.
+fn write_initial_rows(driver: &mut Driver) -> anyhow::Result<()> {
+    for index in 0..2 * KEYS_PER_OWNER {
+        (0..driver.fleet.hosts.len()).try_for_each(|owner| driver.write_row(owner, index / 2))?;
+        driver.run_for(10 * TIME_STEP)?;
     }
     Ok(())
 }
@@ -204,12 +223,21 @@ fn start_fleet(options: &OverloadOptions) -> anyhow::Result<Driver> {
     driver.fleet.hosts.iter_mut().for_each(|host| host.config.tuning = options.tuning.unwrap_or_default());
     let hosts = configure_rank_order(&mut driver.fleet);
     measure_ordered_start(&mut driver, SECOND, hosts)?;
+    if options.emulated_nodes.is_some() {
+        write_initial_rows(&mut driver)?;
+    }
     driver.run_for(SETTLING_TIME)?;
 
     let fleet = &mut driver.fleet;
     let mut processor = Processor::new(options.core_share, (options.socket_buffer_kib as usize) << 10);
     processor.max_stall = Duration::from_millis(options.max_stall_ms.into());
-    fleet.hosts.iter_mut().for_each(|host| host.processor = Some(processor.clone()));
+    if let Some(factor) = options.get_emulation_factor() {
+        (processor.member_factor, processor.change_factor) = (factor, factor);
+    }
+    for host in &mut fleet.hosts {
+        let processor = host.processor.insert(processor.clone());
+        host.process.iter().for_each(|process| processor.skip_past_work(&process.node));
+    }
     let bits_per_second = u64::from(options.link_megabits) * 1_000_000;
     fleet.network.access_links =
         Some(AccessLinks::new(fleet.hosts.len(), options.nodes_per_link.into(), bits_per_second));
@@ -256,7 +284,8 @@ pub fn measure_overload(options: &OverloadOptions, mut report: impl FnMut(&str))
             driver.fleet.meter = Some(TrafficMeter::default());
             submit_burst(&mut driver, &owners, options.burst_rows as usize)?;
         }
-        run_load(&mut driver, &owners, &cumulative_weights, rate)?;
+        let simulated_rate = f64::from(rate) / options.get_emulation_factor().unwrap_or(1.0);
+        run_load(&mut driver, &owners, &cumulative_weights, simulated_rate)?;
 
         let used_times = iter_processors(&driver.fleet).zip(previous_times);
         let percents: Vec<_> =

@@ -82,6 +82,22 @@ fn stops_beyond_the_link_capacity_arrive_in_two_seconds() {
     assert!(delay < Duration::from_secs(2), "the slowest stop took {delay:?}");
 }
 
+/// The changes beyond the processors' capacity take about 7 s of the CPU time that the normal load leaves (K862).
+#[test]
+#[should_panic(expected = "the backlog has not drained")]
+fn backlog_of_3000_overloaded_servers_drains_in_twelve_seconds() {
+    for seed in 0..8 {
+        let arguments = format!(
+            "overload --regions iad,fra --region-nodes 12 --emulated-nodes 3000 --core-share 0.02 --rate {RATE} \
+            --seconds 8 --recovery-seconds 13 --seed {seed}"
+        );
+        let options = OverloadOptions::parse_from(arguments.split_whitespace());
+        let last_tail = measure_overload(&options, |line| println!("{line}")).map(|report| report.tails[22]);
+        let has_drained = last_tail.as_ref().is_ok_and(|tail| *tail < Duration::from_secs(2));
+        assert!(has_drained, "the backlog has not drained with seed {seed}: {last_tail:?}");
+    }
+}
+
 #[test]
 fn change_that_all_owners_share_is_not_left_to_fetches() {
     let arguments = "overload --regions iad,fra,syd --region-nodes 8 --rate 2000 --seconds 2 --recovery-seconds 0 \
