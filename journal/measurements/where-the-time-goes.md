@@ -89,3 +89,33 @@ Until catching up costs about what the missed changes cost, the backlog cannot d
 ## Run 4: aa3f6565 beside 0.3.0, with 1,500 agents
 
 **The question.** Once a fetch costs only its missed changes, does a fleet with 38 agents on each host recover from 10,000 changes/s, as 0.3.0 does? Half of the testbed has the same CPU time for each agent.
+
+These hosts lost at most 4% of their time under the loads, and 11% under the faults. Rows have their full size.
+
+| Event | Limit, s | Half | 90% | Last | Thread of the first 90% | Their hosts busy | Why the last 1% were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 1.3 | 11.4 | 12.0 | 13.3 | 5 / 1 / 11 / 82 | 50% | No tail. All wait for others |
+| Changes at 2,000/s; the typical one took 0.140 | 0.14 | 0.142 | 0.149 | 0.152 | 2 / 0 / 2 / 96 | 28% | Distance |
+| Both hubs of iad starved | 0.14 | 0.145 | 0.154 | 0.164 | 2 / 0 / 2 / 95 | 29% | The fault |
+| 50 start without tables | 1.0 | 2.4 | 2.5 | 2.6 | 14 / 3 / 10 / 72 | 57% | Distance |
+| 96 of fra's 120 restart | 0.9 | 9.0 | 9.2 | 9.3 | 9 / 2 / 53 / 35 | 90% | They share three saturated hosts |
+| syd heals, inside | 1.1 | 4.2 | 4.5 | 5.1 | 11 / 2 / 48 / 40 | 80% | The same. 11 MB entered the region, for 1.3 MB of changes |
+| 100,000 rows from one owner | 0.6 | 1.19 | 1.53 | 1.98 | 10 / 5 / 38 / 47 | 83% | Waiting for others |
+| 100,000 rows from all owners | 0.6 | 1.82 | 2.28 | 2.71 | 11 / 2 / 45 / 42 | 86% | Waiting for a core |
+| 10,000 changes/s | 0.14 | 0.146 | 0.155 | 0.219 | 7 / 1 / 11 / 81 | 61% | Busier hosts |
+| 20,000 changes/s | 0.14 | 3.6 | 12.2 | 20.6 | 10 / 2 / 50 / 38 | 88% | Waiting for a core (68%). The backlog drained 18 s after the end |
+
+The rows of the loads come from 33 of the 40 hosts. All final tables were equal. **The answer is yes on these hosts,** which are far better than those of run 3, so it does not show what the change has gained.
+Only 3 hosts' results of 0.3.0 were copied before the hosts were released. **There it was better at 20,000/s:** a p99 of 2.2 s, stops within 0.4 s, and no backlog after 0.4 s.
+
+**A profile of both releases.** Twenty other hosts with 750 agents lost 30 to 55% of their time in the worst case, and the setup was too short for the rows. Both releases fell behind from 14,000 changes/s on, and had not caught up 22 s after the load.
+
+| For each agent, during 12 s with 8 s at 14,000/s | 0.3.0 | aa3f6565 |
+| --- | --- | --- |
+| CPU time for each applied change, all threads | 13.3 µs | 11.8 µs |
+| Share of the `protocol` thread: table writer; kernel; `malloc`; other libc | 18; 12; 8; 12% | 26; 15; 7; 8% |
+| The `checkpoint` thread, relative to the `protocol` thread | | 5% |
+| Changes that arrived as deltas | | 19% |
+| Changes that arrived by a merge | 6% | 5% |
+
+So the gains of one machine hardly reach a host with 38 agents. Their tables share one cache, and the writer's misses alone take over 2.5 µs of each change. A tenfold load would need 1.3 µs for all of it.
