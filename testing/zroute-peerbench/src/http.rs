@@ -71,9 +71,10 @@ impl Connection {
         self.reader.get_mut().write_all(request.as_bytes())?;
         let headers = read_headers(&mut self.reader)?;
         let status = headers.start_line.split(' ').nth(1).context("HTTP response has no status code")?;
-        ensure!(status.starts_with('2'), "{method} {path} returned status {status}");
         let remaining_length = if headers.is_chunked { 0 } else { headers.content_length.unwrap_or(u64::MAX) };
-        Ok(Body { reader: &mut self.reader, remaining_length, has_more_chunks: headers.is_chunked })
+        let body = Body { reader: &mut self.reader, remaining_length, has_more_chunks: headers.is_chunked };
+        ensure!(status.starts_with('2'), "{method} {path} returned status {status}: {}", io::read_to_string(body)?);
+        Ok(body)
     }
 
     pub(crate) fn send_request(&mut self, method: &str, path: &str, body: &str) -> Result<String> {

@@ -28,8 +28,13 @@ impl Benchmark {
             let mut latencies_us = Vec::new();
             for row in rows.iter().cycle().take_while(|_| !is_finished.load(Relaxed)) {
                 let start_time = Instant::now();
-                let result = client.look_up_app(&row.app);
-                latencies_us.push(result.map_or(INFINITE_US, |()| start_time.elapsed().as_micros() as u64));
+                if let Err(error) = client.look_up_app(&row.app) {
+                    eprintln!("a lookup on {} has failed: {error}", node.name);
+                    latencies_us.push(INFINITE_US);
+                    client = self.adapter.create_client(node)?;
+                } else {
+                    latencies_us.push(start_time.elapsed().as_micros() as u64);
+                }
                 thread::sleep(LOOKUP_INTERVAL);
             }
             Ok(latencies_us)
