@@ -2,17 +2,24 @@
 //!
 //! These are the limits K13 and K27 of docs/guarantees.md, and its section on conflicts.
 
+use std::cell::RefCell;
+
+use foldhash::HashMap;
+
 use super::Run;
 use super::intervals::Intervals;
 use super::timeline::NEVER;
 use super::writes::{RECOVERY_TIME, REPLICATION_TIME, Write};
 use crate::plan::{SECOND, Time};
-use crate::rows::RowKey;
+use crate::rows::{RowKey, Stamp};
 
 /// A healthy node's checkpoint has a change after 1 s, and further rows at 100,000 a second.
 const CHECKPOINT_TIME: Time = 10 * SECOND;
 /// A checkpoint that has failed is attempted again within this time.
 const CHECKPOINT_RETRY_TIME: Time = 60 * SECOND;
+
+/// The results of `may_be_lost_at` by owner, stamp, loss and time. The rows of a bulk write share one.
+pub(super) type LossVerdicts = RefCell<HashMap<(u16, Stamp, Time, Time), bool>>;
 
 fn extend_by_recovery((start, end): (Time, Time)) -> (Time, Time) {
     (start, end + RECOVERY_TIME)
@@ -74,6 +81,12 @@ impl Run<'_> {
     }
 
     fn may_be_lost_at(&self, write: &Write, loss: Time, time: Time) -> bool {
+        let mut verdicts = self.loss_verdicts.borrow_mut();
+        let key = (write.owner, write.stamp, loss, time);
+        *verdicts.entry(key).or_insert_with(|| self.may_lack_supplied_copy(write, loss, time))
+    }
+
+    fn may_lack_supplied_copy(&self, write: &Write, loss: Time, time: Time) -> bool {
         let owner = self.timeline.get_node(write.owner);
         let network_faults = owner.cut_off.iter().chain(owner.lossy.iter()).map(extend_by_recovery);
         let unreachable: Intervals = owner.impaired.iter().chain(network_faults).collect();

@@ -8,19 +8,15 @@ use super::report::{Promise, Report, Severity};
 use super::writes::Write;
 use crate::history::{Event, ListedRow};
 use crate::plan::Time;
-use crate::rows::{RowKey, Stamp};
+use crate::rows::RowKey;
 
 pub(super) fn check_own_rows(run: &Run, report: &mut Report) {
     for record in &run.records {
         let Event::OwnRows { start, rows } = &record.event else { continue };
         let mut listed: HashMap<u32, &ListedRow> = rows.iter().map(|row| (row.index, row)).collect();
-        // The rows of a bulk write share the verdict on it.
-        let mut losable_writes: HashMap<Stamp, bool> = HashMap::default();
-        let mut may_be_lost =
-            |write: &Write| *losable_writes.entry(write.stamp).or_insert_with(|| run.may_be_lost(write, record.time));
         for index in run.writes.list_written_indexes(record.node) {
             let (key, row) = (RowKey { owner: record.node, index }, listed.remove(&index));
-            check_row(run, report, key, row, (*start, record.time), &mut may_be_lost);
+            check_row(run, report, key, row, (*start, record.time));
             if let Some(row) = row {
                 check_routability(run, report, key, row, (*start, record.time));
             }
@@ -33,14 +29,8 @@ pub(super) fn check_own_rows(run: &Run, report: &mut Report) {
 }
 
 /// Requires that no acknowledged write is newer than the write that the listing shows.
-fn check_row(
-    run: &Run,
-    report: &mut Report,
-    key: RowKey,
-    row: Option<&ListedRow>,
-    (start, end): (Time, Time),
-    may_be_lost: &mut impl FnMut(&Write) -> bool,
-) {
+fn check_row(run: &Run, report: &mut Report, key: RowKey, row: Option<&ListedRow>, (start, end): (Time, Time)) {
+    let may_be_lost = |write: &Write| run.may_be_lost(write, end);
     let shown_stamp = match row {
         Some(row) if run.writes.find_write(key, row.stamp).is_none() => {
             let description = format!("{} is listed as {row:?}, which no accepted write stored", run.format_row(key));

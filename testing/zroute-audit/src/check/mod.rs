@@ -55,6 +55,7 @@ struct Run<'a> {
     holders: HashMap<(u16, Stamp), Vec<(u16, Time)>>,
     timeline: Timeline,
     writes: Writes,
+    loss_verdicts: copies::LossVerdicts,
 }
 
 impl Run<'_> {
@@ -127,7 +128,8 @@ fn check_records(plan: &Plan, external_faults: &[Fault], mut records: Vec<Record
     }
     records.sort_by_key(|record| record.time);
     let (timeline, writes) = (Timeline::build(plan, external_faults, &records), Writes::build(&records));
-    let run = Run { plan, model: RowModel::new(&plan.settings), records, observations, holders, timeline, writes };
+    let (model, loss_verdicts) = (RowModel::new(&plan.settings), Default::default());
+    let run = Run { plan, model, records, observations, holders, timeline, writes, loss_verdicts };
 
     let mut report = Report::default();
     requests::check_requests(&run, &mut report);
