@@ -8,13 +8,20 @@ use super::lookups;
 use super::node::Node;
 use super::watch::HeldRow;
 use crate::history::{Event, ListedRow, Source};
+use crate::plan::{MILLISECOND, SECOND, Time};
 use crate::rows::{RowKey, SAMPLED_APP};
 
 const MAX_DIFFERENCES: usize = 5;
+/// A listing of one owner is repeated for this long while its header names that owner as missing.
+const MASK_TIMEOUT: Time = 2 * SECOND;
 
 async fn list_rows(node: &Node, filter: &InstanceFilter) -> Result<Vec<(RowKey, HeldRow)>, Error> {
     let start = node.get_time();
     let mut stream = node.client.list_instances(filter).await?;
+    while filter.node.is_some() && !stream.list_missing_owners().is_empty() && node.get_time() < start + MASK_TIMEOUT {
+        node.host.clock.sleep_for(100 * MILLISECOND).await;
+        stream = node.client.list_instances(filter).await?;
+    }
     let mut rows = Vec::new();
     while let Some(instance) = stream.next().await? {
         if let Some((key, stamp)) = node.observe_route(&instance, instance.routable, Source::Listing, start) {
