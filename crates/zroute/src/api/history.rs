@@ -82,6 +82,8 @@ struct Selection {
     own_frames: VecDeque<(Frame, bool)>,
     /// The matching changes that exceed the limit.
     excess_count: usize,
+    /// The agent's start has not ended, so it may not have recovered its latest changes yet.
+    ends_with_gap: bool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -105,8 +107,10 @@ impl Selection {
     async fn read(api: &ApiState, filter: HistoryFilter) -> ApiResult<Self> {
         let (filter, own_id) = (Filter::parse(filter)?, NodeId::from_name(api.agent.get_node_name()));
         let permit = acquire_read_permit(api).await?;
+        let ends_with_gap = !api.agent.is_published();
         let snapshot = api.agent.protocol.run_query(|driver| driver.snapshot_history()).await?;
-        let mut selection = Self { filter, snapshot, own_frames: VecDeque::new(), excess_count: 0, _permit: permit };
+        let mut selection =
+            Self { filter, snapshot, own_frames: VecDeque::new(), excess_count: 0, ends_with_gap, _permit: permit };
         let select = move || {
             if selection.filter.matches_owner(own_id) {
                 selection.read_own_frames();
@@ -168,6 +172,7 @@ impl Selection {
         });
         let lines =
             entries.map(|entry| self.convert_entry(entry).map_or(HistoryLine::Gap { gap: true }, HistoryLine::Change));
+        let lines = lines.chain(self.ends_with_gap.then_some(HistoryLine::Gap { gap: true }));
         Box::new(lines.filter(move |line| {
             let is_gap = matches!(line, HistoryLine::Gap { .. });
             !(std::mem::replace(&mut follows_gap, is_gap) && is_gap)
