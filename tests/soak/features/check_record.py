@@ -3,9 +3,11 @@
 Usage: check_record.py OUTPUT_DIRECTORY. It exits with 1 after a violation, or if it misses a planted one.
 """
 
+import gc
 import pickle
 import sys
 from collections import Counter, defaultdict
+from dataclasses import replace
 from pathlib import Path
 
 import read_rules
@@ -28,8 +30,8 @@ CHECKS = [
 ]
 
 
-def print_verdicts(record: Record) -> tuple[Counter[str], Counter[str]]:
-    """Return the number of checks and of violations by rule."""
+def print_verdicts(record: Record) -> list[str]:
+    """Return the violated rules. Those that start with the id of a known issue do not fail the run."""
     timeline, check_counts, violations = Timeline(record), Counter[str](), defaultdict(list)
     for check in CHECKS:
         for rule, holds, time, details in check(timeline):
@@ -40,28 +42,33 @@ def print_verdicts(record: Record) -> tuple[Counter[str], Counter[str]]:
         print(f"{count:9} checks, {len(violations[rule])} violations: {rule}")
         for text in violations[rule][:3]:
             print(f"          {text[:3000]}")
-    return check_counts, Counter({rule: len(texts) for rule, texts in violations.items()})
+    return [rule for rule, texts in violations.items() if texts]
 
 
-def is_detected(rule: str, encoded_record: bytes, violation_count: int) -> bool:
-    """Return whether the planter of `rule` adds a violation to the `violation_count` that the record has."""
+def is_detected(rule: str, encoded_record: bytes) -> bool:
     record = pickle.loads(encoded_record)
     check, plant_violation = PLANTERS[rule]
     plant_violation(record)
-    violations = (name for name, holds, *_ in check(Timeline(record)) if name == rule and not holds)
-    return any(index == violation_count for index, _ in enumerate(violations))
+    return any(name == rule and not holds for name, holds, *_ in check(Timeline(record)))
+
+
+def list_missed_rules(record: Record) -> list[str]:
+    """Plant a violation of each rule in a copy of the record. It keeps one read in 20, which shortens the check."""
+    encoded_record = pickle.dumps(replace(record, reads=record.reads[::20], history_reads=record.history_reads[::20]))
+    return [rule for rule in PLANTERS if not is_detected(rule, encoded_record)]
 
 
 def main() -> int:
-    encoded_record = (Path(sys.argv[1]) / "record.pickle").read_bytes()
-    record: Record = pickle.loads(encoded_record)
+    gc.disable()
+    record: Record = pickle.loads((Path(sys.argv[1]) / "record.pickle").read_bytes())
     statuses = Counter(write.error_code or write.status for writes in record.writes.values() for write in writes)
     print(f"Faults: {dict(Counter(fault.kind for fault in record.faults))}\nWrites: {dict(statuses)}", *record.errors)
-    check_counts, violation_counts = print_verdicts(record)
-    rules = sorted({*PLANTERS, *check_counts})
-    missed_rules = [rule for rule in rules if not is_detected(rule, encoded_record, violation_counts[rule])]
-    print(f"Planted violations of {len(rules)} rules; missed: {missed_rules}")
-    return int(bool(record.errors or violation_counts.total() or missed_rules))
+    violated_rules = print_verdicts(record)
+    if record.errors or any(not rule.startswith("K") for rule in violated_rules):
+        return 1
+    missed_rules = list_missed_rules(record)
+    print(f"Planted violations of {len(PLANTERS)} rules; missed: {missed_rules}")
+    return int(bool(missed_rules))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-REMOVAL_PERCENT, REMOVAL_WINDOW_S = 30, 2
+REMOVAL_PERCENT, REMOVAL_WINDOW_S = 50, 1
 ROW_IDS = [*(f"row-{index}" for index in range(14)), "nap"]
 STARTABLE_STATES = ("starting", "suspended")
 
@@ -153,6 +153,10 @@ class Record:
     resumptions: list[Resumption] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
+
+
+def parse_write_index(actor: str) -> int:
+    return int(actor.removeprefix("write-"))
 
 
 def get_release(serial: int) -> str:

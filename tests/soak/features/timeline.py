@@ -3,7 +3,7 @@
 import bisect
 from collections import defaultdict
 
-from entries import Content, Record, Write
+from entries import Content, Record, Write, parse_write_index
 
 DISK_LOSSES = ("lose_disk", "lose_disk_in_isolation", "lose_disk_with_late_holder")
 TABLE_LOSSES = (*DISK_LOSSES, "reboot_host", "reboot_in_cut", "fail_disk")
@@ -55,6 +55,12 @@ class Timeline:
         if self.was_target(observer, TABLE_LOSSES, wait_end - 3, time):
             return self.find_confirmation(owner, None, time)[1]
         return index
+
+    def may_be_lost(self, write: Write, time: float) -> bool:
+        """Return whether the owner has lost its disk by `time`, before all servers had confirmed `write`."""
+        losses = (it for it in self.record.faults if it.names[0] == write.owner and it.kind in DISK_LOSSES)
+        loss = next((it for it in losses if write.start <= it.end and it.start <= time), None)
+        return bool(loss and self.find_confirmation(write.owner, None, loss.start)[1] < parse_write_index(write.actor))
 
     def list_writes(self, owner: str, first_index: int, end: float) -> list[Write]:
         writes = self.record.writes[owner][max(first_index, 0) : bisect.bisect_left(self.write_starts[owner], end)]

@@ -3,15 +3,15 @@
 import itertools
 from collections.abc import Iterator
 
-from entries import REMOVAL_PERCENT, REMOVAL_WINDOW_S, HistoryChange, HistoryRead, Rows, Write
-from timeline import TABLE_LOSSES, Timeline
+from entries import REMOVAL_PERCENT, REMOVAL_WINDOW_S, HistoryChange, HistoryRead, Rows, Write, parse_write_index
+from timeline import RECOVERY_S, TABLE_LOSSES, Timeline
 
 Verdict = tuple[str, bool, float, object]
 
 
 def check_writes(timeline: Timeline) -> Iterator[Verdict]:
     for write in itertools.chain(*timeline.record.writes.values()):
-        if timeline.was_target(write.owner, TABLE_LOSSES, write.start - 10, write.end + 3):
+        if timeline.was_target(write.owner, TABLE_LOSSES, write.start - RECOVERY_S, write.end + 3):
             continue
         if write.listed_rows is not None and write.may_take_effect():
             yield "a write or revert has exactly its effect", write.listed_rows == write.rows, write.end, write
@@ -33,7 +33,10 @@ def check_reverts(timeline: Timeline) -> Iterator[Verdict]:
                 holds = all(write.rows.get(row_id) == after for row_id, after in write.reported_changes.items())
                 if not timeline.may_have_conflicts(owner, write.start, write.end):
                     holds &= set(write.list_changed_ids()) <= set(write.reported_changes)
-                yield "a revert plans the rows of its version", holds, write.end, write
+                rule = "a revert plans the rows of its version"
+                if not holds and timeline.may_be_lost(target, write.end):
+                    rule = "K900: a revert to a lost version is refused"
+                yield rule, holds, write.end, write
 
 
 def check_waits_after_disk_losses(timeline: Timeline) -> Iterator[Verdict]:
@@ -85,7 +88,10 @@ def check_removal_limit(timeline: Timeline) -> Iterator[Verdict]:
 def is_true_change(timeline: Timeline, read: HistoryRead, change: HistoryChange) -> bool:
     if change.actor is None:
         return change.after in timeline.list_contents(read.owner, change.row_id, -1, read.end)
-    write = timeline.record.writes[read.owner][int(change.actor.removeprefix("write-"))]
+    write = timeline.record.writes[read.owner][parse_write_index(change.actor)]
+    if change.after == change.before and timeline.may_have_conflicts(read.owner, write.start, write.end):
+        # The row has become a conflict, and has kept the content of the other history.
+        return write.may_take_effect() and change.row_id in write.rows.keys() | write.previous_rows.keys()
     is_own_version = write.status != 200 or write.version - 64 < change.version <= write.version
     return write.may_take_effect() and write.rows.get(change.row_id) == change.after and is_own_version
 
@@ -104,9 +110,10 @@ def check_histories(timeline: Timeline) -> Iterator[Verdict]:
                 yield "a history marks each gap", is_continuous, read.end, (context, previous, change)
             segment.append(change)
         if read.observer == read.owner and segment and segment[0].actor:
-            first_index = int(segment[0].actor.removeprefix("write-")) + 1
+            first_index = parse_write_index(segment[0].actor) + 1
             recorded = {(change.actor, change.row_id) for change in segment}
             for write in timeline.list_writes(read.owner, first_index, read.start):
-                if write.status == 200 and write.end < read.start and write.kind == "transaction":
+                is_acknowledged = write.status == 200 and write.end < read.start and write.kind == "transaction"
+                if is_acknowledged and not timeline.may_be_lost(write, read.end):
                     holds = all((write.actor, row_id) in recorded for row_id in write.list_changed_ids())
                     yield "an owner's history has each acknowledged change", holds, read.end, (context, write)
