@@ -46,6 +46,7 @@ class Write:
     listed_rows: Rows | None = None
     # For a revert: the index of the write whose rows it restores, and the changes in its reply.
     target_index: int | None = None
+    is_by_actor: bool = False
     reported_changes: dict[str, Content | None] = field(default_factory=dict)
 
     def may_take_effect(self) -> bool:

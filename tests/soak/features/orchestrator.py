@@ -44,13 +44,15 @@ class Orchestrator:
         are_routable = all(row["routable"] for row in rows if row["state"] == "running")
         return {row["id"]: decode_content(row) for row in rows}, are_routable
 
-    def send_write(self, kind: str, rows: Rows, request: str, body: object, target_index: int | None = None) -> None:
+    def send_write(
+        self, kind: str, rows: Rows, request: str, body: dict[str, Any], target_index: int | None = None
+    ) -> None:
         actor, is_forced = f"write-{len(self.writes)}", kind == "replace" or self.generator.random() < 0.15
         method, path = request.split()
         with contextlib.closing(http.client.HTTPConnection(self.host.node.ip, API_PORT, timeout=3)) as connection:
             connection.connect()
             write = Write(self.host.name, actor, kind, self.rows, rows, is_forced, time.monotonic())
-            write.target_index = target_index
+            write.target_index, write.is_by_actor = target_index, "before_actor" in body
             self.writes.append(write)
             self.needs_replacement = True
             try:

@@ -19,10 +19,18 @@ def check_writes(timeline: Timeline) -> Iterator[Verdict]:
             yield "a refusal or dry run changes nothing", write.listed_rows == write.previous_rows, write.end, write
 
 
+def is_target_ambiguous(timeline: Timeline, revert: Write, target_index: int) -> bool:
+    """Return whether the actor's write is lost, or a start with its clock behind has reused the lost version."""
+    target, *later_writes = timeline.record.writes[revert.owner][target_index : parse_write_index(revert.actor)]
+    if revert.is_by_actor:
+        return timeline.may_be_lost(later_writes[0], revert.end)
+    return any(it.status == 200 and it.version < target.version for it in later_writes)
+
+
 def check_reverts(timeline: Timeline) -> Iterator[Verdict]:
     for owner, writes in timeline.record.writes.items():
         for write in writes:
-            if write.target_index is None:
+            if write.target_index is None or is_target_ambiguous(timeline, write, write.target_index):
                 continue
             target = writes[write.target_index]
             if write.error_code in ("history_too_short", "invalid"):
@@ -89,9 +97,9 @@ def is_true_change(timeline: Timeline, read: HistoryRead, change: HistoryChange)
     if change.actor is None:
         return change.after in timeline.list_contents(read.owner, change.row_id, -1, read.end)
     write = timeline.record.writes[read.owner][parse_write_index(change.actor)]
-    if change.after == change.before and timeline.may_have_conflicts(read.owner, write.start, write.end):
-        # The row has become a conflict, and has kept the content of the other history.
-        return write.may_take_effect() and change.row_id in write.rows.keys() | write.previous_rows.keys()
+    if timeline.may_have_conflicts(read.owner, write.start, write.end):
+        # A row that becomes a conflict can keep the content or the version of the other history.
+        return write.may_take_effect() and change.after in (write.rows.get(change.row_id), change.before)
     is_own_version = write.status != 200 or write.version - 64 < change.version <= write.version
     return write.may_take_effect() and write.rows.get(change.row_id) == change.after and is_own_version
 
