@@ -115,6 +115,7 @@ fn is_route_loss_explained(run: &Run, node: u16, owner: u16, previous_poll: Time
     let start_bound = if node == owner { TOLERATED_SILENCE } else { TOLERATED_START };
     has_longer(&timeline.dead, TOLERATED_SILENCE)
         || has_longer(&timeline.down, start_bound)
+        || (node != owner && has_longer(&timeline.isolated, TOLERATED_SILENCE))
         || timeline.reboots.iter().any(|reboot| (start..=time).contains(reboot))
         || run.list_total_losses(owner).any(|loss| {
             loss <= time

@@ -87,14 +87,17 @@ fn is_expected_outcome(run: &Run, write: &Write) -> bool {
     let (start, end) = (write.sent, write.finished.min(write.sent + WRITE_BOUND));
     let has_disk_fault = owner.disk_faults.overlaps(start - SECOND, end);
     let is_impaired = owner.impaired.overlaps(start - SECOND, end);
+    let has_ended_on_stalled_disk = has_disk_fault && owner.down.overlaps(start, write.finished);
     match write.outcome {
         Outcome::Acknowledged { .. } => write.finished - write.sent <= WRITE_BOUND || has_disk_fault || is_impaired,
         Outcome::Refused { status: 507, .. } if owner.full_tables.overlaps(start - SECOND, end) => true,
         Outcome::Refused { status: 429 | 503, .. } if run.timeline.peak_loads.overlaps(start - SECOND, end) => true,
         Outcome::Refused { status: 507, ref message } => has_disk_fault && message.starts_with("disk_"),
-        Outcome::Refused { status: 503, .. } => owner.impaired.overlaps(start - RECOVERY_TIME, end),
+        Outcome::Refused { status: 503, .. } => {
+            owner.impaired.overlaps(start - RECOVERY_TIME, end) || has_ended_on_stalled_disk
+        }
         Outcome::Refused { .. } => false,
-        Outcome::Unknown => is_impaired || (has_disk_fault && owner.down.overlaps(start, write.finished)),
+        Outcome::Unknown => is_impaired || has_ended_on_stalled_disk,
     }
 }
 

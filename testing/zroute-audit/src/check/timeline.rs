@@ -21,6 +21,8 @@ pub(super) struct NodeTimeline {
     pub lossy: Intervals,
     /// The node is on the smaller side of a cut.
     pub cut_off: Intervals,
+    /// An outage within the node's region coincides with a cut of that region, so the node has no path at all.
+    pub isolated: Intervals,
     pub disk_faults: Intervals,
     /// From SIGTERM until the planned restart.
     pub terminations: Intervals,
@@ -134,6 +136,15 @@ fn find_copy_losses(records: &[&Record]) -> Vec<Time> {
     losses
 }
 
+fn find_isolations(node: usize, faults: &[&Fault]) -> Intervals {
+    let outages = faults.iter().filter(|fault| fault.kind == FaultKind::InternalOutage);
+    let cuts = faults.iter().filter(|fault| matches!(fault.kind, FaultKind::Cut(_)) && fault.nodes.contains(&node));
+    let pairs = outages.flat_map(|outage| cuts.clone().map(move |cut| (outage, cut)));
+    let pairs = pairs.filter(|(outage, cut)| cut.nodes.iter().all(|node| outage.nodes.contains(node)));
+    let overlaps = pairs.map(|(outage, cut)| (outage.start.max(cut.start), outage.end.min(cut.end)));
+    overlaps.filter(|(start, end)| start < end).collect()
+}
+
 fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], saturated: Intervals) -> NodeTimeline {
     let select_faults = |is_selected: fn(FaultKind) -> bool| -> Intervals {
         let selected = faults.iter().filter(|fault| is_selected(fault.kind) && fault.nodes.contains(&node));
@@ -158,6 +169,7 @@ fn build_node_timeline(node: usize, faults: &[&Fault], records: &[&Record], satu
         saturated,
         lossy: select_faults(|kind| matches!(kind, FaultKind::Loss(_) | FaultKind::InternalOutage)),
         cut_off: select_faults(|kind| matches!(kind, FaultKind::Cut(_))),
+        isolated: find_isolations(node, faults),
         disk_faults: select_faults(|kind| matches!(kind, FaultKind::SlowDisk | FaultKind::FullDisk)),
         terminations: select_faults(|kind| kind == FaultKind::Terminate),
         table_losses: select_times(|event| matches!(event, Event::Started { table: Table::Deleted, .. })),

@@ -296,6 +296,18 @@ fn lost_route_during_an_outage_within_a_region_is_a_flap() {
 }
 
 #[test]
+fn lost_route_is_no_flap_after_4_seconds_of_an_outage_within_a_cut_region() {
+    for (cut_start, expected) in [(50.0, &[][..]), (55.0, &[Promise::NoFlaps])] {
+        let (mut scenario, region) = (Scenario::new(false), vec![OWNER.into(), OBSERVER.into()]);
+        scenario.add_fault_on_nodes(50.0, 58.0, FaultKind::InternalOutage, region.clone());
+        scenario.add_fault_on_nodes(cut_start, 60.0, FaultKind::Cut(Direction::Both), region);
+        scenario.set_routable(OBSERVER, 56.5, false);
+        scenario.set_routable(OBSERVER, 57.0, true);
+        scenario.assert_findings(expected, &[]);
+    }
+}
+
+#[test]
 fn fresh_table_6_seconds_into_a_pause_violates_staleness() {
     for (stale_time, expected) in [(55.1, &[][..]), (56.0, &[Promise::Staleness]), (60.0, &[Promise::Staleness])] {
         let mut scenario = Scenario::new(false);
