@@ -44,7 +44,8 @@ def make_row(row_id: str, app: str, state: str = "running", address: str = "127.
 class Orchestrator:
     """Sends each write to all `agents`, and repeats it until it is acknowledged. Each second it replaces an instance."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, app: str) -> None:
+        self.app = app
         self.agents, self.lock, self.change_count, self.longest_write_s = [node], threading.Lock(), 0, 0.0
         self.rows = {f"i{index}": make_row(f"i{index}", f"app-{index % 500}") for index in range(ROWS_PER_SERVER)}
         self.replace_rows(node)
@@ -68,7 +69,7 @@ class Orchestrator:
             self.change_count += len(changes)
 
     def start_instance(self, row_id: str) -> None:
-        self.write_rows({row_id: make_row(row_id, APP, address=get_address(next(instance_indexes)))})
+        self.write_rows({row_id: make_row(row_id, self.app, address=get_address(next(instance_indexes)))})
 
     def run_writer(self) -> None:
         generator = random.Random(self.agents[0].name)
@@ -249,9 +250,11 @@ def main() -> None:
     procedure, harness.ZROUTE = sys.argv[1], OLD_DIRECTORY / "zroute"
     with Fleet(7) as fleet:
         start_backend()
-        orchestrators = [Orchestrator(node) for node in fleet.nodes]
+        # No proxy has an instance of its app on its own server, so every request depends on the fleet.
+        proxy_nodes = fleet.nodes[:6:2]
+        orchestrators = [Orchestrator(node, "other" if node in proxy_nodes else APP) for node in fleet.nodes]
         set_drain_and_mute(fleet.nodes)
-        proxies = [Proxy(kind, node) for node in fleet.nodes[:6:2] for kind in ("haproxy", "example proxy")]
+        proxies = [Proxy(kind, node) for node in proxy_nodes for kind in ("haproxy", "example proxy")]
         writers, start = [start_thread(orchestrator.run_writer) for orchestrator in orchestrators], time.monotonic()
         time.sleep(8)
         {
