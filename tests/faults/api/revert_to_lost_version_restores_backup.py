@@ -8,7 +8,7 @@ Got: 200, and the instance is routed again.
 --control keeps the disk.
 """
 
-# case: open-strict K900
+# case: fixed K900
 
 from disks import create_backup, replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

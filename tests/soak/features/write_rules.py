@@ -45,10 +45,7 @@ def check_reverts(timeline: Timeline) -> Iterator[Verdict]:
                 holds = all(write.rows.get(row_id) == after for row_id, after in write.reported_changes.items())
                 if not timeline.may_have_conflicts(owner, write.start, write.end):
                     holds &= set(write.list_changed_ids()) <= set(write.reported_changes)
-                rule = "a revert plans the rows of its version"
-                if not holds and timeline.may_be_lost(target, write.end):
-                    rule = "K900: a revert to a lost version is refused"
-                yield rule, holds, write.end, write
+                yield "a revert plans the rows of its version", holds, write.end, write
 
 
 def check_waits_after_disk_losses(timeline: Timeline) -> Iterator[Verdict]:

@@ -28,6 +28,11 @@ impl Node {
         self.replicas[self.env.own_index].replica.get_version_and_digest()
     }
 
+    /// Returns whether this node has the change with `version`. The loss of a disk can leave gaps below the highest.
+    pub fn has_own_version(&self, version: u64) -> bool {
+        self.replicas.has_own_version(&self.env, version)
+    }
+
     /// Returns up to `max_bytes` of records of this node's last changes above `min_version`, as far as `log` has them.
     pub fn derive_own_records(
         &self,

@@ -29,6 +29,8 @@ pub(crate) struct OwnSnapshot {
     pub(crate) frames: FrameSnapshot,
     /// See [`Node::get_own_version_and_digest`].
     pub(crate) state: (u64, u64),
+    /// This node has neither the requested version nor the next, so it does not know the rows between those.
+    pub(crate) lacks_version: bool,
 }
 
 /// Bounds the work of [`find_main_remover`] to the default size of the history.
@@ -90,8 +92,11 @@ impl Driver {
         get_recorder(&mut self.node).renew_budget();
     }
 
-    pub(crate) fn snapshot_own_history(&mut self) -> OwnSnapshot {
+    pub(crate) fn snapshot_own_history(&mut self, version: Option<u64>) -> OwnSnapshot {
+        let has_version = |version| self.node.has_own_version(version);
         OwnSnapshot {
+            lacks_version: version
+                .is_some_and(|version| !has_version(version) && !has_version(version.saturating_add(1))),
             time_ms: get_recorder(&mut self.node).get_time_ms(),
             frames: self.agent.own_history.take_snapshot(),
             state: self.node.get_own_version_and_digest(),

@@ -94,6 +94,11 @@ impl Suffix {
                 "this server's history may not reach {subject}; the lowest to_version is {min_version}"
             )));
         }
+        if snapshot.lacks_version {
+            return Err(ApiError::invalid(format!(
+                "to_version {to_version} is invalid: this server does not have that version, as after the loss of its disk"
+            )));
+        }
         if let (Target::BeforeActor { actor, max_age_ms }, Some(gap_time_ms)) = (target, gap_time_ms) {
             let get_age_ms = |time_ms| snapshot.time_ms.saturating_sub(time_ms);
             // An older change of the actor disproves `max_age_ms`.
@@ -209,7 +214,8 @@ async fn attempt_revert(
     is_dry_run: bool,
 ) -> ApiResult<Json<RevertResult>> {
     let (permit, agent) = (acquire_read_permit(api).await?, api.agent.clone());
-    let snapshot = agent.protocol.run_query(|driver| driver.snapshot_own_history()).await?;
+    let version = if let Target::Version(version) = target { Some(version) } else { None };
+    let snapshot = agent.protocol.run_query(move |driver| driver.snapshot_own_history(version)).await?;
     let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
     let plan = move || Ok((Suffix::read(&snapshot, &target)?.plan_revert(&agent)?, permit));
     let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
