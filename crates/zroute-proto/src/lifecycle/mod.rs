@@ -335,7 +335,8 @@ impl Lifecycle {
             let record = &cx.topology[member.index].record;
             member.is_alive() && record.is_ready && !record.is_provisional
         };
-        let has_running_fleet = self.best_neighbor_phase == Some(Phase::Ready) || cx.replicas.iter().any(is_running);
+        let has_running_fleet = (self.best_neighbor_phase == Some(Phase::Ready) || cx.replicas.iter().any(is_running))
+            && !self.has_seen_all_peers_start(cx);
         self.quorum.record_outcome(has_quorum, has_running_fleet);
         let is_established = self.state == LifecycleState::AwaitingQuorum;
         self.state = if is_established { LifecycleState::CatchingUpPublished } else { LifecycleState::CatchingUp };

@@ -154,8 +154,16 @@ impl Lifecycle {
         }
     }
 
-    /// Returns whether the start has found no later source for the membership than this node's disk: neither a ready
-    /// member nor a starting peer with a later disk.
+    /// Returns whether every peer that may be alive has answered during its own start. One that is ready since then, as by
+    /// `bootstrap`, knows no more of the membership than those disks.
+    pub(super) fn has_seen_all_peers_start(&self, cx: &Context<'_>) -> bool {
+        let mut peers = cx.replicas.iter().filter(|member| member.id != cx.env.id && member.may_be_alive());
+        let counts = &self.quorum.reported_member_counts;
+        !self.awaits_entries && !counts.is_empty() && peers.all(|peer| counts.contains_key(&peer.id))
+    }
+
+    /// Returns whether the start has found no later source for the membership than this node's disk: neither a member
+    /// that was ready before it nor a starting peer with a later disk.
     pub(crate) fn has_latest_membership(&self) -> bool {
         !self.quorum.has_later_membership_source
     }

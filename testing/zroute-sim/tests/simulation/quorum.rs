@@ -478,3 +478,30 @@ fn dead_member_delays_only_a_start_from_a_backup_and_by_five_seconds() -> TestRe
     }
     Ok(())
 }
+
+/// K870. Host 0 has `bootstrap`. Its only peer has rebooted, waits for a quorum, and has the stopped row as running in its checkpoint.
+#[test]
+fn empty_disk_with_bootstrap_beside_a_waiting_minority_routes_no_inherited_row() -> TestResult {
+    const PEER: HostIndex = 1;
+    const HOLDERS: [HostIndex; 3] = [2, 3, 4];
+    run_scenario(&[("nrt", 5)], |simulation| {
+        simulation.apply_action(Action::Stop(PEER))?;
+        simulation.apply_action(Action::Reboot(PEER))?;
+        simulation.stop_instance(0, 0)?;
+        simulation.run_for(seconds(2.0))?;
+        simulation.apply_to_hosts(&[0, 2, 3, 4], Action::Kill)?;
+        simulation.apply_action(Action::Start(PEER, DiskState::Current))?;
+        simulation.run_for(seconds(15.0))?;
+        simulation.apply_action(Action::Start(0, DiskState::Empty))?;
+        for _ in 0..300 {
+            simulation.run_for(seconds(0.1))?;
+            assert!(!simulation.get_routed_keys(0, 0).contains(&0), "the stopped row is routed");
+        }
+        simulation.start_instance(0, 2)?;
+        simulation.apply_to_hosts(&HOLDERS, Action::KeepTable)?;
+        simulation.apply_to_hosts(&HOLDERS, |host| Action::Start(host, DiskState::Current))?;
+        simulation.run_until_converged()?;
+        assert!(simulation.is_routed_everywhere(0, &[1, 2]));
+        Ok(())
+    })
+}
