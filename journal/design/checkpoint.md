@@ -72,7 +72,7 @@ A node may list an owner only if it has all that it has ever shown (K87). A clea
 After a crash it could do the same for a dead owner, by a record at the death. But that record must leave the disk before the node shows the owner's next change, so a
 stalled disk would block the routes of a returning server. With a timeout, a listing could go backward. K87 stays open for crashes.
 
-The record of a shutdown has the same weakness in a rarer form (K760): a snapshot of the disk, or a later process that cannot write, leaves it in place. So a peer's link record
+The record of a shutdown has the same weakness in a rarer form ([K760](../bugs/api/k760-snapshot-of-a-stopped-disk.md)): a snapshot of the disk, or a later process that cannot write, leaves it in place. So a peer's link record
 of this node must still be that of the process which wrote it. What remains is a later process that no running peer has met. That is
 the state of a node that never ran again, so no rule can tell them apart.
 

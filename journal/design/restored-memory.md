@@ -114,8 +114,8 @@ Each test is in `reverts.rs` unless a path is given.
 | 9204579 (1), 30010093 (1) | Two copies each lost one link and issued equally many records. Peers exchange no records with equal sequences, so neither saw the other's | The step of the sequence is a hash of the links, from 1 to 1,024 | `one_of_two_linked_copies_exits_*`. One of its 72 runs fails without the fix |
 | 30006119 (1), 30006383 (1) | [Errors of the checkers](../test-changes/bugs.md) | | |
 | 33008378 (1) | **A reverted observer routed a row of an ended boot** beside the new boot's rows. Only a change of the last writer showed a reboot, and that had none yet | Its predecessors in that boot count too. The seed passes, but on a build with other protocol changes too | `replicas/live_boot.rs` |
-| 33000303 (1) | A node masks all owners beside a copy and its twice reverted original. They share an incarnation, by which the node keeps clock offsets, so probably their difference counts as its own suspension once its other old link has closed | **Open.** Next to try: an offset for each link while that is open | |
-| 30001246 (1) | By its schedule, a copy and a removed server do not dial each other. Not traced further | | |
+| 33000303 (1) | A node masks all owners beside a copy and its twice reverted original, whose clocks are 15 s apart. It keeps one offset for their shared incarnation, so the copy's packets claim a suspension. Its only other old link contradicts that, until it closes 6 s later | **Open**. It loses no write and routes no stopped instance, and each mask ends with its owner's answer. It fails on abdec767, and passes on 56894347 | |
+| 30001246 (1) | A copy and a removed server that has restarted are alone on their side of a cut. The server has only the original's address, and the copy dials no removed member. Neither has a link, and a write misses the copy | None. No write is lost. The checker exempts a host without an address only after a disk loss or a move | |
 
 A first scripted test for 30006062 showed another delay, which remains: a peer that has staged pages of the abandoned run refuses the owner's snapshots until that transfer expires. It is stale for about 8 s.
 
@@ -128,3 +128,7 @@ A first scripted test for 30006062 showed another delay, which remains: a peer t
   base, or a round trip before the commit, would tell them apart. Listing the row as a conflict in both was not tried, and would route it in neither.
 
 Both have expected-failure tests in `reverts.rs`.
+
+**A neighbor's clock that is ahead** (33000303) is undecidable once no other old link is left. A new link to a known incarnation, whose clock has advanced by 15 s more than the node's, is either a copy of a reverted neighbor,
+or that neighbor after a suspension of the node. Only a mask is safe in both. In the seed another neighbor had contradicted the claim before its link closed, which the node could remember. That was not built:
+the contradiction proves nothing if both are guests of one suspended host, and the gain is a mask of one round trip.

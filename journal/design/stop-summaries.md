@@ -134,6 +134,17 @@ A node keeps one heartbeat for each name, so the nearer process hides the other.
 So a heartbeat for each process, the obvious fix, gains nothing. Only the last row can be fixed, and only at A, which B tells of its dots at once: A could publish a summary that no replica covers until it has
 merged them. B does not say whether its dots include a stop, so each slow handover would mask a healthy server, which is K11.
 
+**A failed attempt.** A published such a summary while it had a request for its own rows outstanding. The scenario of `stop_that_a_fenced_copy_hands_over_slowly_ends_its_fresh_route_in_five_seconds` ran with four seeds,
+and again with 498 new rows in place of the stops. The times are simulated.
+
+| Build | The stopped row is routed after the fence for | Healthy rows are masked, also without any stop |
+| --- | --- | --- |
+| Unchanged | 11.9, 13.2, 16.1 and 11.9 s | Never |
+| With that summary | 11.9, 13.2, 13.0 and 11.9 s | For 7.1 s in the third seed |
+
+The guess that B tells A at once was wrong. In the traced seed, B offers its dots to the observer, which fetches them over the slow path, and A hears only of the writer's record. So B would have to name its stops in each offer,
+and every node that lacks them would have to mask the name until they arrive or B has ended. That is a second stream of summaries, for a case that needs a cloned memory, a bulk stop and a slow path. It leaves the first row, so it was not built.
+
 Two attempts failed in the simulator, with a stop among 500 kB behind 240 or 320 kbit/s:
 
 | Attempt | Result |

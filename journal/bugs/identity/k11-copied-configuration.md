@@ -43,3 +43,8 @@ writer of another boot for a reboot. Only a change counts now.
 
 Eight copies remain open. In 12 runs at a load average of about 50, ten ended in 2.2 to 6.7 s without a lost route. Two took 8.8 and 14.5 s, with stale and empty answers.
 Not tried: keep the live boot for as long as heartbeats name it, in place of the 1 s in which the original must outbid all copies.
+
+**Why no design avoids the rest.** An observer has confirmed the original, and has a heartbeat of it that is under a second old. It then gets a change by a writer of another boot, which follows all known writers.
+In one execution a copy has written just as the cut heals. In the other the server has rebooted and written while the observer's virtual machine was suspended, so that heartbeat only seems recent. The inputs are equal until the next packet
+of the original, or the next comparison of clocks. Keeping the routes shows the new boot's write beside the dead instances of the old one in the second execution. That was [built, and failed in seed 31100238](../../design/live-boot.md#copies-k11).
+Ending them unroutes a healthy server in the first, until the copy's exit. With several copies that moment recurs for each, but their failures 5 s after the heal were not traced.

@@ -23,3 +23,20 @@ The receivers' budget no longer counts a key's first sibling, so all 250,000 row
   `lost_verdict_is_no_conflict_after_deletes_of_other_rows` is expected to fail.
 - A deleted row with a concurrent verdict is listed. That needs the third option. The owner's repeat of a row that a peer has withdrawn for that delete is such a verdict too
   (seed 33001174 with `revert,running-copy`). `deleted_row_is_not_listed_after_a_concurrent_verdict` is expected to fail.
+
+## A failed attempt at what remains
+
+The fourth option was built: no verdict supersedes the entry of its own write. One replica applied 100,000 rows, and then a verdict on each, in a test build with debug assertions, three times alternately.
+
+| Build | Time for the verdicts | Anonymous memory after them | Siblings to save |
+| --- | --- | --- | --- |
+| Unchanged | 196 to 202 ms | 19 MB | None |
+| Fourth option | 646 to 721 ms | 88 MB | 200,000, in 7.5 MB |
+
+The first expected failure then passed, and the second still failed. One test of the writer failed too, and was not traced. Every row with a check has a verdict, so 400,000 such rows would cost each server about 280 MB, by proportion.
+That is too much for a conflict after a disk loss that one write ends, and the change was dropped.
+
+**Why the present state cannot decide.** A replica has the verdict V on the write W, and has seen W without holding it. It also has a concurrent history that knew W and has forgotten its deletes. That history has deleted W's row in one execution,
+and only other rows in the second. V has superseded W in both, so the entries, dots and tombstones are equal. Routing the row undoes a delete in the first, and hiding it loses a write in the second. Only more replicated state, as in the third and fourth options, tells them apart.
+
+**Not built.** The owner knows at its merge that it still held W, and could repeat the verdict under its new writer. That would end the first conflict after a round trip, but not prevent it.

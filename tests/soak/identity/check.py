@@ -296,7 +296,7 @@ class Checker:
                 self.verify_rule("leases and checks end routes", is_healthy, *details)
                 self.verify_rule("reboots end routes", any(write.boot == boot for write in sources), *details)
                 self.verify_rule("stops hold", not self.has_final_stop(episode, key, writes, sources), *details)
-            if not self.may_conflict(episode, key, writes):
+            if not self.may_conflict(episode, key, writes, boot):
                 self.verify_rule("conflicts have a cause", not is_conflict, *details)
                 if is_healthy and not is_conflict and self.has_live_write(episode, key[0], writes, boot):
                     self.verify_rule("healthy rows stay routed", is_routed, *details)
@@ -337,14 +337,21 @@ class Checker:
             for stop in writes
         )
 
-    def may_conflict(self, episode, key, writes):
+    def may_conflict(self, episode, key, writes, boot):
+        # A write of the live `boot` orders the running writes of different boots.
+        has_live_write = any(write.boot == boot for write in writes)
         # A delete makes a conflict even if its own history has written the row again.
         deletes = [write for write in episode.writes[key] if write.content is None and write.history]
         return any(write.is_conflict or episode.may_be_in_doubt(key[0], write) for write in writes) or any(
             first.history != second.history
             and first.content != second.content
             and not (episode.is_before(first, second) or episode.is_before(second, first))
-            and not (first.is_running() and second.is_running() and len({first.boot, second.boot} - {None}) == 2)
+            and not (
+                has_live_write
+                and first.is_running()
+                and second.is_running()
+                and len({first.boot, second.boot} - {None}) == 2
+            )
             for first in writes
             for second in writes + deletes
         )
