@@ -81,7 +81,7 @@ Build 56894347, with fleets of all sizes. Each seed below was traced.
 | --- | --- | --- | --- |
 | 50006517 | Durability | The owner's last writes are on one peer, which was cut off with it for 27 s. A copy of that peer's memory runs on the other side, under the same incarnation, and answers the holder query for that name. The owner starts from a backup 0.17 s after the heal, and is fresh 57 ms after it has connected to the original, before any packet of that | K291 |
 | 50010171 | Convergence | An owner purges the last members that its inherited rows wait for, and routes those. The check runs 58 ms later, with that change in transit, 18 s after the last cut | [Checker](../test-changes/purge-ends-a-verification.md) |
-| 50005559 | Conflicts | A server with `bootstrap` and an empty disk founds a fleet with two peers, although the disk of one reports six members. Its inherited rows rightly wait for the three dead ones, of which it has no record. The first guess was that the checker should count unknown members. But the server should not have been ready | K870. The seed passes with that fix alone |
+| 50005559 | Conflicts | A server with `bootstrap` and an empty disk founds a fleet with two peers, although the disk of one reports six members. Its inherited rows rightly wait for the three dead ones, of which it has no record. The checker counts only the members in its link map. 85 ms later the server routed those rows, since its peer had forgotten the dead members | [K870](../bugs/recovery/k870-founder-makes-peers-forget-members.md) fixes that route. The seed still fails, by the checker's error |
 | 50007115 | Conflicts | A late holder has the second of two lost writes. Its answers name the first as missing, which makes them provisional, until its fetch gives up after 8 attempts. The owner's inherited rows stay conflicts meanwhile: for 8.07 s in the scripted test, which needs no revert | K920, open |
 | 50013929 | Healthy routes | No fault: 88 hosts start at once with 10 Mbit/s for each region. The uplink of the largest region queues heartbeats and link records for up to 5 s, and its hub's head queries get no answer | [K99](../bugs/membership/k99-flaps-in-large-fleets.md#a-cold-start-over-slow-uplinks) |
 
