@@ -190,7 +190,7 @@ and `heal --nodes 3000 --rows 6000 --rate 100 --seconds 5 --restarts 30`.
 The first run takes 3 minutes on 4 threads. The second takes 14 minutes on 7, and 19 GB.
 
 At 58196b9 the same two commands healed in 2.5 and 2.2 s, with 114 and 112 link records, and the 30 restarts took 1.6 to 2.2 s.
-[performance.md](../../docs/performance.md#simulated-heal) has the rest.
+[figures-0.2.0.md](../measurements/figures-0.2.0.md#simulated-heal) has the rest.
 
 ## Not tried
 

@@ -1,6 +1,6 @@
 # Figures of the interfaces
 
-The full tables behind the summaries in [docs/performance.md](../../docs/performance.md), as they stood at c4e0936. Those of the route
+The full tables behind the summaries in [figures-0.2.0.md](figures-0.2.0.md), as they stood at c4e0936. Those of the route
 table and the proxies were measured for release 0.1.0, and the others with their features.
 
 ## Route table

@@ -1,6 +1,6 @@
 # 10,000 agents
 
-One run of `e44835c` on 256 hosts of 8 cores, with up to 40 agents on each. [docs/performance.md](../../docs/performance.md#10000-agents) has the
+One run of `e44835c` on 256 hosts of 8 cores, with up to 40 agents on each. [figures-0.2.0.md](figures-0.2.0.md#10000-agents) has the
 command and the figures. The hypervisor stole 12 to 29% of the worst host's time. Besides the lab's records, one agent on each host
 reported its status every 5 s, and one on every sixteenth its metrics. No profile was taken.
 

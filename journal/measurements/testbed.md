@@ -1,6 +1,6 @@
 # Runs on the testbed
 
-3,000 agents on 80 hosts of 8 cores, with `--short-rows`. [docs/performance.md](../../docs/performance.md) has the method and all
+3,000 agents on 80 hosts of 8 cores, with `--short-rows`. [figures-0.2.0.md](figures-0.2.0.md) has the method and all
 of run 4, which is described below. Each column is one run on other virtual machines, so a difference between columns can be the hosts'.
 
 | | 8c60425 | 1: 815ca39 | 2: f101851 with the restart change below | 3: 78627a4 |
