@@ -511,3 +511,25 @@ fn delete_after_a_revert_makes_a_conflict_of_a_higher_version() {
     let repairs = crate::data::change::ChangeIter(&repairs).map(|change| (change.id, change.has_conflict_verdict()));
     assert_eq!(Vec::from_iter(repairs), [(KEYS[0], true)]);
 }
+
+/// K871. The merge keeps the deleted row, since its sender holds another row under that dot.
+#[test]
+fn row_under_a_reused_dot_is_a_conflict_once_a_flooded_writer_forks_the_history() {
+    let (original, copy, peer) = (0, 1, HOST_COUNT);
+    let share_rows = |receiver| Step::Sync { sender: original, receiver, is_delayed: false };
+    let first_write = Step::Write { host: original, request: Request::Start(0) };
+    let mut world = World::run_steps(&[first_write, share_rows(copy), share_rows(peer)]);
+    world.nodes[copy].next_dot = world.nodes[original].next_dot;
+    world.submit_write(copy, Request::Start(2));
+    world.nodes[peer].apply_write(1, &world.writes[1]);
+    world.submit_write(original, Request::Start(1));
+    world.submit_write(original, Request::Delete(2));
+    let whole_snapshot = world.nodes[original].build_snapshot(&DotSet::default());
+    world.nodes[peer].merge_snapshot(&whole_snapshot);
+    assert_eq!(world.nodes[peer].find_row(2).map(|row| row.standing), Some(Standing::Current));
+
+    world.run_step(&Step::Restart { host: copy, is_live_boot: true });
+    world.submit_write(copy, Request::Start(0));
+    world.nodes[peer].apply_write(4, &world.writes[4]);
+    assert_eq!(world.nodes[peer].find_row(2).map(|row| row.standing), Some(Standing::Conflict));
+}

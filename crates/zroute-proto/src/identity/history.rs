@@ -376,10 +376,14 @@ impl History {
     }
 
     fn update_order(&mut self) {
+        let was_forked = self.lineage.is_forked();
         match &self.exceptions {
             Some(rare) => self.lineage.update_order(&self.seen.union(&rare.expected)),
             None => self.lineage.update_order(&self.seen),
         }
+        // Tombstones decide standings only from the first fork on, and a reused dot can have left a row beside one.
+        self.changes.has_new_standings |=
+            !was_forked && self.lineage.is_forked() && self.deletes.count_tombstones() > 0;
         self.update_possibly_deleted();
     }
 
