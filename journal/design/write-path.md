@@ -33,6 +33,19 @@ Shares are of profiles on a loaded machine, one run each.
 
 The class rule has a price. A stop among over 16 routable rows takes the bulk path, so it waits for a hub's batch, has one copy, and has no priority on a congested link.
 
+**A busy owner paid that price all the time.** Its client collects the changes that become due during a write, so at 30,000 changes/s half of all bytes were bulk, and more as writes slowed.
+Now a transaction is live with up to as many routable rows as its owner has written in about the last second. The change from all owners is still bulk, since most of them are idle before it.
+
+| 56 agents, p99 in ms, three alternating runs | 16 rows | With the owner's recent rows |
+| --- | --- | --- |
+| 20,000 changes/s | 151, 151, 267 | 150, 151, 169 |
+| 100,000 rows from all owners | 478, 481, 704 | 464, 456, 703 |
+| 40,000 changes/s | 394, 333, 2,581 | 173, 233, 163 |
+| 60,000 changes/s | 1,647, 2,054, 4,216 | 466, **2,726**, 789 |
+| Bytes across regions for a change at 40,000/s | 504, 505, 480 | 582, 527, 573 |
+
+The hypervisor delayed the last run of the first column, and the last two of the second. Those runs used an exponential decay with a half-life of 1 s, which a division has replaced, so that a simulation does not depend on a math library.
+
 ## Results
 
 An otherwise idle virtual machine of 32 EPYC cores, three alternating runs. It gives 0.3.0 half of the write rate of the machine above. The new code precedes the staging

@@ -119,3 +119,11 @@ Only 3 hosts' results of 0.3.0 were copied before the hosts were released. **The
 | Changes that arrived by a merge | 6% | 5% |
 
 So the gains of one machine hardly reach a host with 38 agents. Their tables share one cache, and the writer's misses alone take over 2.5 µs of each change. A tenfold load would need 1.3 µs for all of it.
+
+## Run 5: the class of a busy owner's batches
+
+**The question.** On one machine at 30,000 changes/s, half of all bytes were bulk, against 1% in 0.3.0, since a busy owner's batches route over 16 rows. Is that why stops were as late as other changes in run 4?
+One machine cannot tell, since its batches do not grow with a wait for a core in the same way.
+
+**The run did not answer it.** The worst of these 40 hosts lost 20 to 50% of its time. The first fleet, with the new rule, was late from its cold start on, which precedes any write, and two hosts left no result.
+The second, with the old rule, fell behind at 14,000 changes/s. Neither had caught up 22 s after the load. [One quiet machine](../design/write-path.md) then showed a gain.

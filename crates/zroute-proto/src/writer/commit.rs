@@ -20,9 +20,6 @@ use crate::wire::Notice;
 
 /// Interval at which a failed log is rewritten when no write asks for it.
 const RETRY_INTERVAL: Duration = millis(2000);
-/// A transaction that routes more rows is bulk, even if it also has a stop. All owners may write one at once, and the live
-/// class, which sends two copies without flow control, would delay every other change behind them.
-const MAX_LIVE_ROUTABLE_ROWS: usize = 16;
 /// Least time between two announcements of bulk transactions.
 const ANNOUNCEMENT_INTERVAL: Duration = millis(100);
 /// Time that replicas give a bulk transaction to arrive, plus one millisecond per [`BULK_BYTES_PER_MS`].
@@ -303,9 +300,11 @@ impl LocalWriter {
         let transaction = Transaction { header: logged.header, changes };
         let versions = transaction.header.get_dots();
         cx.env.counters.committed_changes += versions.end - versions.start;
+        let change_count = transaction.header.change_count as usize;
+        let max_row_count = self.bursts.record_transaction(cx.env.now, change_count);
         let is_live = encoded.len() <= MAX_LIVE_ITEM_BYTES
-            && (transaction.header.change_count as usize <= MAX_LIVE_ROUTABLE_ROWS
-                || ChangeIter(&transaction.changes).filter(Change::is_routable).count() <= MAX_LIVE_ROUTABLE_ROWS)
+            && (change_count <= max_row_count
+                || ChangeIter(&transaction.changes).filter(Change::is_routable).count() <= max_row_count)
             && (is_urgent || self.live_limiter.admit(cx.env.now, OWNER_LIVE_RATE, encoded.len()).is_ok());
         if !is_live {
             self.log.unannounced.0.insert(versions);

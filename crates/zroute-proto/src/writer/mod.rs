@@ -2,6 +2,7 @@
 //!
 //! A write is planned (it takes versions), logged, flooded and applied, and then acknowledged.
 
+mod bursts;
 mod commit;
 mod compaction;
 mod first_checks;
@@ -138,6 +139,7 @@ pub(crate) struct LocalWriter {
     inherited_min_verified_version: Option<u64>,
     change_limiter: RateLimiter,
     live_limiter: RateLimiter,
+    bursts: bursts::BurstDetector,
     route_removals: RouteRemovals,
     log: LogState,
     stall: StallState,
