@@ -20,7 +20,7 @@ pub struct Snapshot {
     pub owner: NodeId,
     /// Dots that the sender has seen.
     pub seen: DotSet,
-    /// Dots of the sender's rows. That of a [difference](super::difference) also has all dots that the receiver had seen.
+    /// Dots of the sender's rows. That of a difference also has all dots that the receiver had seen.
     pub held: DotSet,
     /// Dots of `entries`.
     pub sent: DotSet,
