@@ -9,3 +9,4 @@
 | K78, with 100,000 rows | It was an open bug again, until [the scan became three times faster](../bugs/capacity/k78-slow-picks.md) | The filter took 4.7 to 5.2 ms against a limit of 5, and 2.3 to 4.1 ms when it was first marked fixed. A wrong guess was the load of other cases: alone it took 5.21 ms |
 | K842 | The `history` thread is stopped only once it sleeps | It sends the first reply while it holds the lock of its file. Stopped there, it blocked the compaction for ever, and the script hung once |
 | K260 | A starved hub that has had less than its 2 ms of CPU time in each step gets the rest in the next step | The step was 2 ms of wall time. With 61 runnable threads on 32 cores, one hub's own table turned stale. On an idle machine a hub gets more than 2 ms, so nothing changes there |
+| K260, again | **Weaker.** A starved hub's own table may turn stale. A second case, an expected failure of K92, keeps the whole condition | It failed again with that CPU time, in two of four runs beside other work. A table is stale once two steps of the protocol take 5 s, which is 25 ms of CPU time for all threads here. By then that hub is 14 s behind and masks most owners, which the case allowed already. The known issues list this for under 1% of a core, and the hubs get 0.5 to 0.8%. The system was not changed |

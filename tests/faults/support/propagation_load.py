@@ -34,6 +34,7 @@ OPTIONS = dict(
     victims=1,
     cross=0,
     leaf=0,
+    victims_may_be_stale=0,
 )
 OPTIONS.update((key, int(value)) for key, value in (argument.split("=") for argument in sys.argv[1:]))
 o = type("Options", (), OPTIONS)
@@ -52,6 +53,8 @@ def watch_app(node, app):
             elif app == "canary" and (event.get("routable") is False or event.get("stale")):
                 # A starved or limited node gets stops too late, and must mask their owners.
                 if (o.starve or o.limit) and excluded.get(node) and event.get("status") == "alive":
+                    continue
+                if o.victims_may_be_stale and excluded.get(node) and event["type"] == "freshness":
                     continue
                 flaps.append(
                     (
