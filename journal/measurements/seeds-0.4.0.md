@@ -85,6 +85,10 @@ Build 56894347, with fleets of all sizes. Each seed below was traced.
 | 50007115 | Conflicts | A late holder has the second of two lost writes. Its answers name the first as missing, which makes them provisional, until its fetch gives up after 8 attempts. The owner's inherited rows stay conflicts meanwhile: for 8.07 s in the scripted test, which needs no revert | K920, open |
 | 50013929 | Healthy routes | No fault: 88 hosts start at once with 10 Mbit/s for each region. The uplink of the largest region queues heartbeats and link records for up to 5 s, and its hub's head queries get no answer | [K99](../bugs/membership/k99-flaps-in-large-fleets.md#a-cold-start-over-slow-uplinks) |
 | 50021099 | Propagation | 19 of 28 servers die within 0.2 s, among them the hubs of a region and 6 of its 13 servers. Its only active standby provider has lost its own hubs. The survivors have new links to other regions after 1.5 s, and have not fetched a write of that moment 2.1 s after it | [K271](../bugs/membership/k271-failover-after-most-of-a-region-dies.md), with one death fewer than the checker's exemption requires. The checker is unchanged |
+| 50032134 | Healthy routes | No fault: 87 hosts start at once with 10 Mbit/s for each region, and heartbeats from the largest take up to 7.7 s | K99 |
+| 50033811 | Convergence | After a copy of the owner's memory, two nodes route a deleted row for good, with the same digest as those that list it as a conflict | [K871](../bugs/identity/k871-first-fork-keeps-a-standing.md), fixed |
+| 50041632 | Durability | As 50006517: only the original of a copied peer has the last writes, and the copy answers for its name 0.6 s after a heal. The owner has rebooted, so it routes none of its outdated rows | K291 |
+| 50042009 | Conflicts | As 50007115, without a revert. The late member has none of the lost writes, but has heard of their versions | K920, open |
 
 K920 does not occur if the holder answers before the owner's first writer, since `remove_skipped_dots` then finds the gap in that writer's base.
 A further writer after each merge would probably end the wait likewise. It was not tried: it also ends the wait for a write that is really on its way to the holder.
