@@ -73,7 +73,7 @@ the return to an earlier release, which no test covers at all. The others have f
    Now it does, so a listing that is empty without it still fails. 26 restarts with 59,000 listings did not reproduce it.
 2. **The audit's own fault.** The faulty peer stays a dead member, so every later disk loss leaves rows unverified, as documented. The checker does not model that member, and CI never combined the two. The command runs that scenario apart.
 3. **Two wrong rules of the audit:** a 503 for a write that had waited 16 s for a stalled disk until SIGTERM, and 30 lost routes in a region that was both cut off and without internal traffic for 7.6 s.
-   [Both are corrected](../test-changes/review-final-0.4.0.md#the-reviewers-own-changes-which-still-need-a-second-reader).
+   [Both are corrected](../test-changes/review-final-0.4.0.md#the-first-reviewers-own-changes).
 4. **A time bound, untraced.** One table turned stale after 10 s at a tenth of its CPU time, while all seven peers of its region were restarting.
 5. **Time bounds on a saturated host.** Routes became last known during or just after the overloads of 20,000 and 50,000 changes a second, while the host was 95 to 100% busy. That fits late stops (K93, K862). No answer was wrong.
 6. **A wrong rule of the feature check.** A history entry of a row that becomes a conflict can have the content or the version of the other history.

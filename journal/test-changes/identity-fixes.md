@@ -1,6 +1,6 @@
 # Tests changed with K860 and K861
 
-No other developer has checked these changes.
+[The second review](review-final-0.4.0.md#the-second-review) has the verdicts on these changes.
 
 | Test | Before | After | Reason |
 | --- | --- | --- | --- |

@@ -7,4 +7,4 @@
 P8 allows 2 minutes after a cut, and P3 allows 10 s for a change. A table that still differs after those 10 s fails as before.
 `purge_of_the_last_silent_member_routes_the_inherited_rows` fails with the old checker, and requires the routes on every node.
 
-This change needs a review by someone who did not write it.
+[The second review](review-final-0.4.0.md#the-second-review) has accepted this change.

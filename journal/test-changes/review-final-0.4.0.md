@@ -1,6 +1,7 @@
 # Review of the last test changes before 0.4.0
 
-The reviewer wrote none of the changes in the first two tables. A change is accepted if its replacement is as strict.
+The reviewer wrote none of the changes in the first two tables. A [second reviewer](#the-second-review) read that reviewer's own changes, and the later ones.
+A change is accepted if its replacement is as strict.
 
 ## Up to 26a8335a
 
@@ -26,7 +27,7 @@ The reviewer wrote none of the changes in the first two tables. A change is acce
 | `rollback_support.py`, `rollback_undoes_acknowledged_stop.py` | Accepted | The feature is deleted, as [review-0.4.0](review-0.4.0.md) says. No case tests its replacement, the return to 0.3.0 from backups |
 | `recovery_tests.rs`, `successors_tests.rs`, `migration_tests.rs` | Reviewed earlier | In [review-0.4.0](review-0.4.0.md); the last under its tests' names |
 
-## The reviewer's own changes, which still need a second reader
+## The first reviewer's own changes
 
 [The check of 0.4.0](../measurements/checks-0.4.0.md) showed these wrong verdicts of the audit. No limit, load or seed has changed.
 
@@ -36,3 +37,32 @@ The reviewer wrote none of the changes in the first two tables. A change is acce
 | No flaps | A server may lose its routes after 4 s in which an outage within its region coincides with a cut of that region | It then has no path. An outage alone is still no excuse |
 | Availability | A write that waits for a stalled disk may get 503 when its agent is stopped | It could already end without a reply |
 | `may_be_lost_at` | Its results are cached | The same verdicts. One check took over 9 minutes, and now 9 s |
+
+## The second review
+
+It is of 82c5eb36, by reading alone. The second reviewer wrote none of the code or the tests. **Two changes are weaker: K260, and the identity check's rule for conflicts.**
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Audit: the repeated listing | Accepted, with a gap | The API documents the header, which for this filter can name only the owner. After 2 s the last listing is judged, and the required writes still date from the first attempt. But a repetition is not recorded, so an owner can be hidden from itself for 2 s after each start without a finding. That also applies to its last listing. No run has shown that the header was set in the original failure |
+| Audit: no flaps | Accepted | The overlap itself must exceed the 4 s of a silence, and a unit test has both outcomes. A cut in one direction counts too, which is right: within the region it ends every path, and outside it a cut was already an excuse. A table that turns stale is not excused |
+| Audit: 503 on a stalled disk | Accepted | It has the same condition as a missing reply. The API says that such a write may take effect, and the audit treats it so |
+| Audit: the cache | Accepted | The result depends only on the write, the loss and the time. An owner and a stamp identify one write |
+| [`reboot_lists_lost_write_instead_of_newer_write.py`](identity-fixes.md) | Accepted, and stricter | Only its marker has changed. |
+| The property tests of `replica_tests.rs` | Accepted, with a gap | Their assertions are the same. Two hosts can still share the live boot, but no longer an ended one |
+| "Conflicts have a cause" | **Weaker, and follows a documented change** | The guarantees now allow a conflict if the server reboots again before the histories meet. The rule also allows one if the histories met first, which the guarantees do not. Only `siblings_of_ended_boots_*` and K860's script cover that. P1, stops and reboots are checked as before, and a row with a write of the live boot must still be routed |
+| `one_of_two_linked_copies_exits*` | Accepted, and stricter | The same 72 runs must pass in 19 s again, with exactly one exit each. That ends the weakness in the first table |
+| [A purge that ends a verification](purge-ends-a-verification.md) | Accepted | It starts the same 10 s as a write, and only at a purge. Its condition is slightly wider than its reason: any conflict of the host's own counts, also if the purge does not end it. A lasting difference fails as before |
+| [K260, again](slow-machines.md) | **Weaker, and recorded as an open bug** | The load, the 2 s of P3 and the conditions for other servers are the same. But the test was not wrong: the system missed its condition, and was not fixed. The case of K92 is an expected failure that may also pass, so no test now fails if a starved hub's table turns stale more often. The known issues list that |
+| `captured_changes_count_toward_the_bound_of_the_replaced_rows` | Accepted, with a gap | The design has removed its parameter. Its two replacements test both sides of the new bound, to 1 MiB instead of 1.5 kB. Neither reaches `MIN_PRESERVED_BYTES`, and no unit test covers the calls of `report_staged_bytes`. The test of the memory bound is unchanged |
+
+### Product changes that were read
+
+No lost write and no wrong answer was found.
+
+| Change | What was traced |
+| --- | --- |
+| 96ae78d1, the bound of replaced rows | A view that exceeds it breaks its listing, and never shows other rows. The subtraction of unexpanded bytes cannot underflow. `apply_pages` has the former filter |
+| aa3f6565, differences | Gaps on either side, a key that is deleted and written again, a receiver that has advanced meanwhile, forgotten deletes and replacements. A receiver or a checkpoint that lacks an omitted dot refuses the difference. Recoveries and repairs get none |
+| 9f36772e, their cache | A hit needs the same owner, dots and digest, and the same missing dots. A request that continues a transfer gets none |
+| `writer/bursts.rs` | It selects only the class of a transaction that is already logged. The limits of 8 KiB and of the live rate still apply |
