@@ -62,7 +62,52 @@ The lab lists the final tables even if they have not converged. Two more ramps o
 
 Five more runs of `b4cdbd1c` with the `release` profile had a p99 of 159 to 187 ms at 30,000/s (four of them) and 282 to 3,039 ms at 40,000/s. Three passed `--tuning` values that turned out to be the defaults, so they are only repeats, and a sixth did not start.
 The machine was 69 to 77% busy, and no agent used over 71% of a core. At 40,000/s the `protocol` threads computed for 21% of the time and waited for a core as long.
-Of all samples, `protocol` had 43%, `api` 8.7%, `log` 4.8%, `checkpoint` 3.0% and `history` 2.2%. The last two threads are new since 0.3.0. No function had over 2.1%. The cause was not found.
+Of all samples, `protocol` had 43%, `api` 8.7%, `log` 4.8%, `checkpoint` 3.0% and `history` 2.2%. The last two threads are new since 0.3.0. No function had over 2.1%. The profile did not show the cause.
+`d79b07fc` removed it: the batches of a busy owner's steady writes had gone by the bulk path.
+
+## Series 2: 840c37ea, the final code
+
+The hypervisor took at most 9% of the time. The ramp ended at 60,000/s and had 40 s to settle, so the flaps of series 1 under a greater overload were not tested again.
+Delays are from the commit, and in parentheses from the scheduled write.
+
+| | 0.3.0 | 840c37ea |
+| --- | --- | --- |
+| Mixed, 2,000/s: p99, ms | 156, 156, 156 | 148, 148, 148 |
+| CPU, % | 5.8, 4.5, 4.8 | 5.7, 6.1, 5.6 |
+| MiB | 69, 76, 76 | 82, 82, 78 |
+| Bytes across regions per change | 1,636, 1,648, 1,648 | 933, 923, 935 |
+| Mixed, 20,000/s: p99, ms | 160, 160, 160 | 150, 150, 150 |
+| CPU, % | 25.1, 23.5, 24.4 | 26.0, 25.9, 25.8 |
+| MiB | 74, 73, 73 | 85, 84, 85 |
+| Bytes | 855, 886, 884 | 604, 603, 602 |
+| 100,000 rows from one owner, ms | 510, 359, 380 (1,242, 933, 930) | 432, 411, 375 (951, 1,057, 919) |
+| Other changes meanwhile | 256, 157, 175 | 166, 165, 154 |
+| From all owners | 539, 424, 452 (571, 441, 471) | 491, 470, 464 (511, 492, 480) |
+| Other changes meanwhile | 172, 163, 162 | 162, 158, 162 |
+| New ids, 2,000/s: p99, ms | 156, 156, 156 | 148, 148, 148 |
+| CPU, %; bytes | 5.5, 4.8, 5.2; 926 to 928 | 5.9, 5.7, 5.2; 740 to 743 |
+| New ids, 20,000/s: p99, ms | 160, 160, 160 | 152, 152, 152 |
+| CPU, % | 24.9, 23.1, 23.5 | 24.1, 23.9, 22.8 |
+| Bytes | 614, 628, 627 | 436, 439, 441 |
+| Ramp, p99 in ms at 30,000/s | 161, 164, 161 (168, 171, 166) | 152, 151, 151 (161, 157, 156) |
+| 40,000/s | 163, 186, 161 (371, 195, 169) | 154, 154, 152 (167, 165, 161) |
+| 50,000/s | 219, 283, 213 (634, 294, 233) | 187, 276, 163 (471, 454, 222) |
+| 60,000/s | 323, 458, 342 (3,090, 1,067, 1,254) | 241, 434, 240 (2,113, 1,688, 1,433) |
+
+| Rewrites | 93c9bdd | 840c37ea |
+| --- | --- | --- |
+| 2,000/s: p99, ms | 154, 154, 154 | 148, 148, 148 |
+| CPU, %; MiB | 4.4, 4.6, 4.4; 57, 58, 57 | 5.8, 6.2, 5.7; 75 |
+| Bytes | 1,455, 1,454, 1,458 | 1,036, 1,034, 1,044 |
+| 20,000/s: p99, ms | 156, 156, 156 | 151, 151, 151 |
+| CPU, % | 18.6, 19.1, 18.8 | 24.1, 25.2, 23.7 |
+| Bytes | 972, 966, 975 | 521, 524, 528 |
+| 100,000 rows from one owner, ms | 713, 795, 754 (1,352, 1,456, 1,341) | 411, 390, 340 (838, 917, 810) |
+| From all owners | 443, 444, 436 (458, 457, 454) | 451, 456, 393 (462, 472, 408) |
+| p99 at 40,000/s, ms | 157, 157, 156 (161, 161, 160) | 152, 152, 152 (160, 160, 158) |
+| 60,000/s | 598, 478, 186 (668, 508, 269) | 224, 176, 174 (619, 410, 414) |
+
+In all 24 fleets, no answer was wrong, no route flapped and the final tables were equal. One lookup of 0.3.0 stalled, which failed P4. That check was inconclusive in most other runs.
 
 ## Interfaces: cff5ff3b
 
@@ -88,3 +133,34 @@ distribution of nodes over regions, and talks to etcd without `etcd-client`.
 **Some HTTP lookups got 503 `stale` during zroute's bulk change.** The first guess was a regression, but two fleets of each release with two bulk changes each had 60 and 33 such answers on 0.3.0, and 55 and 61 on `cff5ff3b`.
 Those changes took 2.11 to 2.36 s and 2.06 to 2.33 s. The examples were all of the smallest apps, and some logs name masked owners. That fits the stale empty answer of an incomplete table, since the change stops a quarter of all rows.
 Why an owner is masked within 2 s was not traced.
+
+### One sitting: 840c37ea, Corrosion and etcd
+
+On the development machine, with all other work stopped: zroute, etcd and Corrosion in that order, twice. zroute has the `release` profile, without LTO. Three rounds were planned for 15 minutes. The build
+took three of them, and Corrosion's setup 66 s each time, against 1.5 s with 6 nodes. The time limit ended Corrosion's second run in its bulk change, and its kill never ran. No run had packet loss.
+
+| | zroute | etcd | Corrosion |
+| --- | --- | --- | --- |
+| Warm-up, 3 s at 200/s: p99, ms | 142.3, 143.1 | 243, 257 | 1,307, 230 |
+| 200/s: p50, ms | 68, 69 | 95, 95 | 208, 137 |
+| p99; maximum | 142.3, 143.3; 154, 162 | 243.6, 244.8; 529, 594 | 439, 270; 670, 392 |
+| Cores of the system; stolen | 5.9, 6.7; 0.6, 3.7 | 5.2, 5.4; 0.5, 0.3 | 18.1, 20.6; 7.5, 2.7 |
+| kB per change; MiB per node | 20.4, 20.2; 76, 75 | 12.7, 12.7; 74, 74 | 143, 141; 271, 271 |
+| 2,000/s: p50, ms | 76, 77 | 179, 178 | 35,521 |
+| p99; maximum | 143.7, 145.3; 171, 177 | 569, 588; 1,264, 1,442 | 7,329 of 17,250 pairs unseen |
+| Cores of the system; stolen | 15.9, 15.9; 1.8, 4.5 | 21.6, 22.0; 0.9, 0.1 | 20.4; 5.2 |
+| kB per change | 6.7, 6.7 | 9.7, 9.8 | 84 during the load, 248 by the timeout |
+| Ramp, p99 in ms at 500/s | | 295, 308 | 3,108, 1,956 |
+| 1,000/s | | 333, 340 | |
+| 2,000/s | | 479, 501 | |
+| 4,000/s | 146, 149 | 5,847, 6,671 | |
+| 8,000/s | 313, 512 | | |
+| 16,000/s | 1,593, 2,091 | | |
+| 100,000 rows, s | 2.28, 2.96 | 4.35, 4.13 | |
+| Slowest lookup meanwhile, ms; 503 answers | 19, 40; 8, 16 | 166, 90; 0, 0 | |
+| A death, s | 6.64, 6.55 | 4.88, 5.18 | |
+
+- Each ramp's last step had 27 to 29 of the 32 cores busy or stolen. The harness and its emulator took 5 to 7 of them.
+- etcd at 2,000/s varies widely between machines: 0.6 s here, and 3.8 s in the rehearsal. Corrosion at 200/s had 229 ms in an earlier sitting, and its worse run here is the one with 7.5 stolen cores.
+- Corrosion's median at 2,000/s exceeds the timeout of 15 s because the pollers keep running during the harness's final checks, which a saturated fleet delays. So at least 42% of the pairs were unseen at the timeout.
+- zroute costs more here than [0.2.0 did](figures-0.2.0.md#beside-corrosion-and-etcd): 5.9 cores against 3.6 at 200/s, and 2.3 s against 1.7 for the bulk change. The harness, the profile and the host differ too. With this harness, 0.3.0 took 4.4 to 4.6 cores beside 4.6 for `cff5ff3b`.
