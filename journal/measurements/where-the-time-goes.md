@@ -127,3 +127,7 @@ One machine cannot tell, since its batches do not grow with a wait for a core in
 
 **The run did not answer it.** The worst of these 40 hosts lost 20 to 50% of its time. The first fleet, with the new rule, was late from its cold start on, which precedes any write, and two hosts left no result.
 The second, with the old rule, fell behind at 14,000 changes/s. Neither had caught up 22 s after the load. [One quiet machine](../design/write-path.md) then showed a gain.
+
+## Run 6: the code of 0.4.0 beside 0.3.0
+
+**The question.** The figures of the manual: what do 3,000 agents of the final code take, beside 0.3.0 on the same hosts? And do 10,000 start and carry their steady load, which no run of 0.4.0 has shown?
