@@ -101,7 +101,8 @@ fn build_status_table(status: &Status) -> Table {
             table.push_row(&[&title, address]);
         }
     }
-    table.push_row(&[&"Release", &format_args!("{}, protocol {}", status.agent_version, status.protocol_version)]);
+    let protocol = status.upstream.is_none().then(|| format!(", protocol {}", status.protocol_version));
+    table.push_row(&[&"Release", &format_args!("{}{}", status.agent_version, protocol.unwrap_or_default())]);
     table.push_row(&[&"Process", &format_args!("{}, up {uptime}", status.process_id)]);
     for warning in &status.warnings {
         table.push_row(&[&"Warning", warning]);

@@ -49,7 +49,8 @@ async fn follower_answers_as_its_upstream_and_cannot_write() -> Result<()> {
     })
     .await?;
     let status = Command::new(BINARY).arg("status").arg(format!("--api-addr={}", follower.get_address())).output()?;
-    assert!(String::from_utf8(status.stdout)?.starts_with("Upstream "));
+    let status = String::from_utf8(status.stdout)?;
+    assert!(status.starts_with("Upstream ") && !status.contains(", protocol "), "{status}");
 
     upstream.client.put_instance(&Row { ttl_seconds: Some(1), ..create_row("leased") }).await?;
     upstream.client.put_instance(&create_row("b")).await?;
