@@ -75,7 +75,7 @@ With `--extra-faults revert,running-copy` and up to 7 hosts, 1,056 seeds from 97
 
 ## The sweep from 50000000
 
-Build 56894347, with fleets of all sizes. Each seed below was traced.
+Build 56894347, with fleets of all sizes: 11 of 46,500 seeds failed. All but the last were traced.
 
 | Seed | Check | Cause | State |
 | --- | --- | --- | --- |
@@ -89,6 +89,7 @@ Build 56894347, with fleets of all sizes. Each seed below was traced.
 | 50033811 | Convergence | After a copy of the owner's memory, two nodes route a deleted row for good, with the same digest as those that list it as a conflict | [K871](../bugs/identity/k871-first-fork-keeps-a-standing.md), fixed |
 | 50041632 | Durability | As 50006517: only the original of a copied peer has the last writes, and the copy answers for its name 0.6 s after a heal. The owner has rebooted, so it routes none of its outdated rows | K291 |
 | 50042009 | Conflicts | As 50007115, without a revert. The late member has none of the lost writes, but has heard of their versions | K920, open |
+| 50046256 | Durability | Among three hosts, the only holder is a copy of the memory of a peer, whose original is reverted 0.4 s before the owner starts from an empty disk | K291, by its schedule |
 
 K920 does not occur if the holder answers before the owner's first writer, since `remove_skipped_dots` then finds the gap in that writer's base.
 A further writer after each merge would probably end the wait likewise. It was not tried: it also ends the wait for a write that is really on its way to the holder.

@@ -131,3 +131,56 @@ The second, with the old rule, fell behind at 14,000 changes/s. Neither had caug
 ## Run 6: the code of 0.4.0 beside 0.3.0
 
 **The question.** The figures of the manual: what do 3,000 agents of the final code take, beside 0.3.0 on the same hosts? And do 10,000 start and carry their steady load, which no run of 0.4.0 has shown?
+
+**3,000 agents,** 82c5eb36, with rows of full size. Loads and faults ran apart, once each. The hosts lost about 13% of their time, and the worst 40 to 60%. One host's result of the faults was not copied.
+
+| Event | Limit, s | Half | 90% | Last | Thread of the first 90% | Their hosts busy | Why the last 1% were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 1.3 | 20.8 | 21.7 | 23.7 | 6 / 2 / 21 / 71 | 50% | No tail. 29.3 s in the run with faults |
+| Changes at 2,000/s; the typical one took 0.160 | 0.14 | 0.154 | 0.171 | 50 | 3 / 1 / 3 / 93 | 31% | Two hosts with 43% stolen, which still loaded the first rows |
+| 100,000 rows from one owner | 0.6 | 1.68 | 2.52 | 90 | 8 / 4 / 33 / 56 | 71% | The same |
+| 100,000 rows from all owners | 0.6 | 3.9 | 6.1 | 60 | 9 / 2 / 38 / 50 | 74% | The same |
+| 10,000 changes/s | 0.14 | 0.66 | 1.04 | 53 | 8 / 1 / 24 / 66 | 64% | The same. 90% had drained 0.6 s after the end |
+| 20,000 changes/s | 0.14 | 24 | 34 | 45 | 11 / 2 / 59 / 29 | 84% | Waiting for a core. All its changes were everywhere 41 s after the end |
+| Both hubs of iad starved | 0.14 | 0.172 | 0.316 | 24 | 4 / 1 / 5 / 91 | 33% | Three hosts with 30% stolen, which were late before it |
+| 100 start without tables | 1.0 | 12.6 | 13.0 | 13.3 | 10 / 2 / 13 / 76 | 45% | No tail. [They wait for the slowest members](../design/catch-up.md) |
+| 192 of fra's 240 restart | 0.9 | 17.1 | 18.0 | 20.0 | 10 / 2 / 64 / 25 | 88% | They share saturated hosts |
+| syd heals, inside | 1.1 | 13.1 | 16.7 | 17.2 | 10 / 1 / 60 / 29 | 78% | The same. 87 MB entered the region, for 1.1 MB of changes |
+
+| To 99% of the nodes, on the same hosts | 82c5eb36 | 989613b5 |
+| --- | --- | --- |
+| Cold start, in the two runs | 24; 29 s | 49; 32 s |
+| p99 at 2,000/s, in the two runs | 405; 841 ms | 531; 1,547 ms |
+| CPU, memory and bytes across regions there, in the run with loads | 3.9%; 86 MiB; 10.3 kB | 7.8%; 83 MiB; 38 kB |
+| 100,000 rows from one owner; from all | 3.9; 12.3 s | 9.5; 69 s |
+| p99 at 10,000/s; at 20,000/s | 4.9; 37 s | 70 s; never |
+| p99 with starved hubs | 426 ms | 3,852 ms |
+| 100 start without tables; 192 restart; the last one | 13; 20 s | 19; 24 s |
+| All changes everywhere after the heal | 17 s | Never |
+
+**The comparison flatters 0.4.0.** In both runs of 0.3.0, one host's agents were not ready within the 58 s of the setup, so its lab ended them, and the fleet ran with 38 deaths.
+14 and 5 further hosts left no result in time. On the good hosts of run 4, 0.3.0 used less CPU time and was better at 20,000/s.
+
+No lookup of either release showed a version going backward, an undone stop or a row that nobody wrote. With 0.4.0 all compared listings had every acknowledged write. After the loads, 29 of the
+3,000 final digests still differed, and both runs had masked or stale routes to healthy servers. Some lookups took over 5 ms in nearly every phase.
+
+**10,000 agents: the run failed.** On 256 such hosts, with the starts spread over 30 s, half of the hosts were ready after 46 s and 90% after about 55 s. Thirteen were not after 140 s, which ended their labs.
+The others then waited for those hosts' rows, and reached the time limit before they had written a result. So nothing is known of steady load at that size, nor why the 13 were late. The plan was:
+
+```sh
+zroute-lab plan --nodes 10000 --hosts HOSTS --base-port 5000 --spread-relays --rows 1300000 --short-rows --change-rate 6700 --lookup-rate 2000 \
+    --load-start-seconds 75 --load-seconds 50 --setup-seconds 140 --settle-seconds 12 --seed 445 --output plan.json \
+    --phase steady:duration=10 --phase kill:nodes=1%,duration=10,recovery=16
+```
+
+The plans for 3,000 were:
+
+```sh
+zroute-lab plan --nodes 3000 --hosts HOSTS --lookup-rate 5000 --setup-seconds 58 --settle-seconds 15 --seed 444 --output plan.json PHASES
+# Loads
+--phase steady:duration=12 --phase bulk-owner:duration=4,recovery=4 --phase bulk-spread:duration=4,recovery=8
+--phase overload:peak=10000,duration=6,recovery=14 --phase overload:peak=20000,duration=10,recovery=25
+# Faults
+--phase steady:duration=5 --phase starve:region=iad,level=0,duration=8,recovery=5 --phase restart:nodes=100,duration=18,table=deleted
+--phase kill:region=fra,nodes=80%,duration=9,recovery=16 --phase cut:region=syd,nodes=0,duration=15,recovery=15
+```
