@@ -21,3 +21,7 @@ and `proxies_fail_requests_while_instances_refuse.py --majority` with the second
 
 **A regression of this fix,** found by a model that tested it: instances that drop packets take 1 s for each attempt, so the 5 s allowed only five.
 That limit is gone, and a request now takes up to 35 s to fail if every instance drops packets. `caddy_fails_requests_while_instances_drop_packets.py` fails with it.
+
+**That script then failed once,** with 1 of 779 requests over its client's 30 s. Concurrent requests share the round robin, so each attempt meets a dropping instance with a probability of 3/4.
+By calculation, 29 in a row hit one of its 100 slow requests in 2.4% of all runs. The second handler now makes 61 attempts of 500 ms instead of 31 of 1 s, which takes as long and makes that 0.004%.
+Its cost is that it cannot reach an instance whose round trip exceeds 500 ms. `least_conn` was rejected on paper: it prefers instances that refuse. The script is unchanged.
