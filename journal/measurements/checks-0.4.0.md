@@ -1,9 +1,9 @@
 # The check of the promises of 0.4.0
 
-The checker wrote none of the product's code before this check. All runs shared 32 cores with builds and other tests, at a load average of 30 to 100 and a low priority.
+The checker wrote none of the product's code before this check. All runs but [the last](#the-final-code) shared 32 cores with builds and other tests, at a load average of 30 to 100 and a low priority.
 So they judge answers, and time bounds only where those held. The simulator's seeds are in [seeds-0.4.0](seeds-0.4.0.md).
 
-**No run of the audit with all scenarios has passed.** Its findings were wrong rules of its own, time bounds on a saturated host, a documented limit, and some that remain untraced. It should be repeated on an idle machine.
+**No run of the audit with all scenarios has passed.** Its findings were wrong rules of its own, time bounds on a saturated host, a documented limit, and some that remain untraced. On the final code and an otherwise idle machine, only its rule `no flaps` failed, nine times.
 
 **No write was lost, beyond the documented loss of all its copies. Three wrong answers were found, all in the history and reverts:**
 [K900](../bugs/api/k900-revert-to-lost-version.md), [K901](../bugs/api/k901-history-during-recovery.md) and [K902](../bugs/api/k902-gap-age-follows-wall-clock.md).
@@ -85,6 +85,38 @@ the return to an earlier release, which no test covers at all. The others have f
 The first audit's offline check did not end within 9 minutes, since it judged each row of a bulk write anew. It now takes 9 s.
 
 The manual said that under `max-route-removal` one route always passes. It is one route in each window, and a restart empties the window. The check follows the code.
+
+## The final code
+
+A second checker, who wrote none of the code, ran the whole command once on 82c5eb36 with the new seed 58271. It took 356 s.
+No host was 95% busy at any time, but the hypervisor took 19% of the machine's CPU time. The processes had nice 0, in a scheduling group of nice 8.
+
+**The command failed: the audit found nine route flaps, each under 1 s. The other six steps passed.** Beyond the documented limits and K902, no write was lost, no answer was wrong, and no time bound was missed.
+
+| Step | Result |
+| --- | --- |
+| Audit, 18 agents | **Failed:** no flaps 9 times, see 9 and 10. P1 to P8 and its other rules held, over 26 million answers, with the limits of 11 and 12. Faulty peers are the next step's |
+| Audit, `faulty-peer`; identity; followers | Passed |
+| Features | Passed. It reported K902 53 times: reverts by actor that were refused after a clock step |
+| Both upgrades | Passed, with every row kept |
+
+| Time in the audit | Longest | Bound |
+| --- | --- | --- |
+| A small change to 99% of the watches, on a healthy network | 0.24 s | 2 s |
+| A bulk change, likewise | 0.63 s | 2 s |
+| From a death or cut to the last route | 9.6 s | 15 s |
+| From the last heal to the last change of a digest | 4.2 s | 120 s |
+
+Ten of 4.3 million lookups took over 5 ms, each because its thread had no core.
+
+9. **Eight masks after a chain of faults, probably a wrong rule.** From 228.8 to 229.7 s, six servers of `iad` masked owners of their own region for 0.1 to 0.9 s. The answers were marked stale, and none of those owners counted as dead.
+   All six had been paused from 221.1 to 225.0 s. Their region was cut off from 222.8 to 226.8 s, and had no internal traffic from 224.3 to 229.6 s. So they had no path for 5.6 s, and then only one through `syd`, whose own internal traffic failed at 227.1 s.
+   The guarantees cover 4 s, and let an agent mask an owner whose stops are late. The audit compares each fault with 4 s, and does not add a pause to the isolation that follows it. The late stops themselves were not identified. The rule is unchanged.
+10. **One mask, not traced.** `fra-5` masked the healthy `iad-3` for 0.3 s at 257.8 s, with stale answers. It had become ready 0.6 s earlier, after a crash of its region's host and a pause of 4 s during its start.
+    `iad-3` had resumed its writes 3.2 s before, two more servers of `fra` were paused, and 50,000 rows were in transit. That fits a late stop, but the record does not prove one. It may be a real flap.
+11. **32 acknowledged writes ended with all their copies, a documented limit.** Each was sent at most 0.3 s before a kill that destroyed its owner's disk and table: that of the whole fleet with all tables at 182 s, or that of all of `syd` at 299.5 s, at most 68 ms after the writes.
+    They account for 124 findings of P1. The 182 of P2, 79 of P6 and 17 of own writes follow those two kills, and are limits too: older rows and stopped instances reappeared.
+12. **Unverified rows, a documented limit.** `iad-4` listed its rows as unroutable 1,153 times, after the loss of its disk and table while `fra` was cut off.
 
 ## Upgrade from 0.3.0
 
