@@ -23,6 +23,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [slow-neighbors](design/slow-neighbors.md) | Bypassing a neighbor that is slow or does not serve |
 | [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
 | [overload](design/overload.md) | Why the fleet collapsed under overload |
+| [catch-up](design/catch-up.md) | What a fetch of missed changes costs, and the wait of a start without a table |
 | [congestion-control](design/congestion-control.md) | Rate control of the live class |
 | [waits](design/waits.md) | Telling a client when every server routes by its write |
 | [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
@@ -90,5 +91,6 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [simulation](design/simulation.md) | The deterministic simulator and its checkers |
 | [simulated-cpu-time](design/simulated-cpu-time.md) | Charging a small simulated fleet the CPU time of a large one |
 | [causal-oracle](design/causal-oracle.md) | The checks of forked histories, and reverted hosts |
+| [remaining-wrong-answers](design/remaining-wrong-answers.md) | The attempt or proof for each lost write and wrong route that remains |
 | [restored-memory](design/restored-memory.md) | Virtual machines that are reverted or copied with their memory |
 | [continuous-integration](design/continuous-integration.md) | The stages of `.ci/run`, and the build profiles |

@@ -93,3 +93,8 @@ Build 56894347, with fleets of all sizes: 11 of 46,500 seeds failed. All but the
 
 K920 does not occur if the holder answers before the owner's first writer, since `remove_skipped_dots` then finds the gap in that writer's base.
 A further writer after each merge would probably end the wait likewise. It was not tried: it also ends the wait for a write that is really on its way to the holder.
+
+## The final protocol
+
+Of 12,000 seeds from 60000000 on c7521597, with fleets of all sizes, one failed. In 60008333 a node does not route a healthy, connected row at 19.6 s. It is not traced, and has no test.
+The target of 200,000 seeds is not met: they take about 30 hours of CPU time.
