@@ -6,7 +6,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 CASE_PATTERN = re.compile(
-    r"# case: (?P<state>fixed|open|open-strict)(?: (?P<cores>timed|exclusive))?(?: (?P<bug_id>K\d+))?"
+    r"# case: (?P<state>fixed|open|open-strict)(?: (?P<cores>timed|exclusive))?(?: (?P<bug_id>[KU]\d+))?"
     r"(?: -- (?P<arguments>.+))?"
 )
 
@@ -31,7 +31,7 @@ def parse_cases(script: Path) -> list[Case]:
     for line in re.findall(r"^# case\b.*", script.read_text(), re.MULTILINE):
         match = CASE_PATTERN.fullmatch(line)
         if not match:
-            raise ValueError(f"{script}: {line!r} is not `# case: STATE [timed|exclusive] [KNUMBER] [-- ARGUMENTS]`")
+            raise ValueError(f"{script}: {line!r} is not `# case: STATE [timed|exclusive] [ID] [-- ARGUMENTS]`")
         arguments = tuple((match["arguments"] or "").split())
         cases.append(Case(script, arguments, match["state"], match["cores"], match["bug_id"]))
     if not cases:

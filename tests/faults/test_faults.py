@@ -70,7 +70,7 @@ def test_promise_holds(case: Case, record_property) -> None:
 
 def test_every_open_bug_is_a_known_issue() -> None:
     pages = [REPOSITORY / "README.md", *REPOSITORY.glob("docs/known-issues*.md")]
-    known_ids = {bug_id for page in pages for bug_id in re.findall(r"K\d+", page.read_text())}
+    known_ids = {bug_id for page in pages for bug_id in re.findall(r"\b[KU]\d+", page.read_text())}
     assert [case.format_id() for case in CASES if case.state != "fixed" and case.bug_id not in known_ids] == []
 
 
