@@ -5,7 +5,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 log_directory=$target_directory/ci
-tool_directory=${XDG_CACHE_HOME:-$HOME/.cache}/zroute/tools-$(sha256sum .ci/install | cut -c1-12)
+cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/zroute
+tool_directory=$cache_directory/tools-$(sha256sum .ci/install | cut -c1-12)
 export PATH="$tool_directory/venv/bin:$tool_directory/go/bin:$PATH:/usr/sbin:$tool_directory/proxies/bin"
 
 sudo=()

@@ -3,13 +3,14 @@
 # shellcheck source=.ci/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
-# With fewer cores, the lanes run one after another, each on all cores.
+# With fewer cores, the reserved lanes run one after another, each on all cores.
 MIN_CONCURRENT_CORE_COUNT=24
 FAILURE_LINE_COUNT=150
 
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 reserved_share=0
 lane_ids=()
+idle_lane_ids=()
 rm -rf "$log_directory"
 mkdir -p "$log_directory"
 : >"$log_directory/failures"
@@ -29,7 +30,12 @@ start_lane() {
   # Bash would make the lane and its programs ignore these signals.
   (trap - INT QUIT && "$@") &
   lane_ids+=($!)
-  ((${#cores[@]} >= MIN_CONCURRENT_CORE_COUNT)) || wait_for_lanes
+}
+
+# Like start_lane, with only the CPU time that no other lane uses. wait_for_lanes does not wait for it.
+start_idle_lane() {
+  (trap - INT QUIT && chrt --idle --pid 0 $BASHPID && "$@") &
+  idle_lane_ids+=($!)
 }
 
 # Like start_lane, on SHARE of every 32 cores, which no other lane gets. Usage: start_reserved_lane SHARE COMMAND...
@@ -38,6 +44,7 @@ start_reserved_lane() {
   ((${#cores[@]} >= MIN_CONCURRENT_CORE_COUNT)) || first=0 end=${#cores[@]}
   reserved_share=$((reserved_share + $1))
   start_lane run_on_cores "$(IFS=, && echo "${cores[*]:first:end-first}")" "${@:2}"
+  ((${#cores[@]} >= MIN_CONCURRENT_CORE_COUNT)) || wait_for_lanes
 }
 
 run_on_cores() {
@@ -50,6 +57,11 @@ wait_for_lanes() {
     wait "$lane_id" || echo "lane-$lane_id" >>"$log_directory/failures"
   done
   lane_ids=() reserved_share=0
+}
+
+wait_for_all_lanes() {
+  lane_ids+=("${idle_lane_ids[@]}") idle_lane_ids=()
+  wait_for_lanes
 }
 
 # Prints the failed Rust tests and the last lines of each failed step's log, and exits with 1 if a step has failed.
