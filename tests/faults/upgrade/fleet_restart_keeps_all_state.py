@@ -2,12 +2,13 @@
 
 Promise: docs/runbook.md (Upgrade): every row, version, drain and mute is kept.
 Trigger: a fleet of 0.3.0 (ZROUTE_0_3_0_BIN_DIR) has rows, deletes, a stop, a lease, a drain, a mute, a rebooted server and
-a dead one. All agents are killed, and start with this release. --from-0.2.0 and --from-0.1.0 begin with those releases.
+a dead one. All agents are killed, and start with this release. --from-VERSION begins with that release.
 Expected: all listings are unchanged, no table that was resumed fetches a row, and the proxy of the earlier release follows
 a later write. After a restart without tables, the running servers' rows, the drain and the mute are still there.
 """
 
 # case: fixed
+# case: fixed -- --from-0.4.0
 # case: fixed -- --from-0.2.0
 # case: fixed -- --from-0.1.0
 
@@ -25,7 +26,11 @@ from inspection import get_metric, is_dead
 from lifecycle import restart_node, start_nodes
 from polling import is_true_within
 
-VARIABLES = {"--from-0.1.0": "ZROUTE_OLD_BIN_DIR", "--from-0.2.0": "ZROUTE_PREVIOUS_BIN_DIR"}
+VARIABLES = {
+    "--from-0.1.0": "ZROUTE_OLD_BIN_DIR",
+    "--from-0.2.0": "ZROUTE_PREVIOUS_BIN_DIR",
+    "--from-0.4.0": "ZROUTE_0_4_0_BIN_DIR",
+}
 old_directory = Path(os.environ[VARIABLES.get(sys.argv[-1], "ZROUTE_0_3_0_BIN_DIR")])
 # Release 0.1.0 has no leases, and its table has another format, so a dead server's rows end with it.
 is_table_resumed = "--from-0.1.0" not in sys.argv
