@@ -8,7 +8,7 @@ Expected: a revert commits.
 --control has one such client.
 """
 
-# case: open K1018
+# case: fixed K1018
 
 import http.client
 import threading

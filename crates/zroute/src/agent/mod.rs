@@ -57,7 +57,7 @@ pub(crate) use self::known_users::KnownUsers;
 pub(crate) use self::metrics::{Metrics, Sample};
 pub(crate) use self::own_history::{Frame, OwnHistory};
 pub(crate) use self::page::{OwnerView, RowFilter, RowPage, to_canonical_address};
-pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, PageBudget};
+pub(crate) use self::page_cache::{CONTENDED_HOLD_TIMEOUT, CounterGuard, PageBudget};
 pub(crate) use self::quarantine::{MAX_SAMPLE_BYTES, Quarantine, WRITE_REJECTION_REASONS};
 pub(crate) use self::row_reads::{PageBatch, ScanCursor};
 pub(crate) use self::startup::{AgentInputs, PreparedAgent, RunningAgent};

@@ -33,13 +33,13 @@ pub(crate) struct PageBudget {
 }
 
 /// Adds an amount to a counter until it is dropped.
-struct CounterGuard {
+pub(crate) struct CounterGuard {
     counter: watch::Sender<usize>,
     amount: usize,
 }
 
 impl CounterGuard {
-    fn new(counter: &watch::Sender<usize>, amount: usize) -> Self {
+    pub(crate) fn new(counter: &watch::Sender<usize>, amount: usize) -> Self {
         counter.send_modify(|value| *value += amount);
         Self { counter: counter.clone(), amount }
     }

@@ -13,15 +13,12 @@ use zroute_table::HealthVerdict;
 
 use super::error::{ApiError, ApiResult};
 use super::explain::convert_row;
+use super::history_permits::HistoryPermits;
 use super::parameters::{Query, parse_limit, parse_optional_name};
 use super::stream::{CHUNK_BYTES, StreamError, StreamSender};
 use super::write_client::parse_actor;
 use super::{ApiState, JSON_LINES};
-use crate::agent::{Frame, HistorySnapshot};
-
-/// Each read can hold all of this node's history in memory.
-pub(super) const MAX_CONCURRENT_READS: usize = 2;
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::agent::{CONTENDED_HOLD_TIMEOUT, Frame, HistorySnapshot};
 
 /// A validated [`HistoryFilter`].
 struct Filter {
@@ -96,17 +93,10 @@ fn is_change(entry: &HistoryEntry<'_>) -> bool {
     matches!(entry, HistoryEntry::Change(_))
 }
 
-pub(super) async fn acquire_read_permit(api: &ApiState) -> ApiResult<OwnedSemaphorePermit> {
-    let permit = tokio::time::timeout(PERMIT_TIMEOUT, api.history_permits.clone().acquire_owned()).await;
-    permit.ok().and_then(Result::ok).ok_or_else(|| {
-        ApiError::unavailable("overloaded", format!("{MAX_CONCURRENT_READS} reads of the history are already running"))
-    })
-}
-
 impl Selection {
     async fn read(api: &ApiState, filter: HistoryFilter) -> ApiResult<Self> {
         let (filter, own_id) = (Filter::parse(filter)?, NodeId::from_name(api.agent.get_node_name()));
-        let permit = acquire_read_permit(api).await?;
+        let permit = api.history_permits.acquire_permit().await?;
         let ends_with_gap = !api.agent.is_published();
         let snapshot = api.agent.protocol.run_query(|driver| driver.snapshot_history()).await?;
         let mut selection =
@@ -200,16 +190,21 @@ impl Selection {
         })
     }
 
-    async fn send_lines(&self, sender: &StreamSender) -> Result<(), StreamError> {
-        let mut text = Vec::new();
+    /// A slow client loses its stream to a reader that waits for one of `permits`.
+    async fn send_lines(&self, sender: &StreamSender, permits: &HistoryPermits) -> Result<(), StreamError> {
+        let (mut text, mut remaining_hold_time) = (Vec::new(), CONTENDED_HOLD_TIMEOUT);
         for line in self.iter_lines() {
             serde_json::to_writer(&mut text, &line).expect("writing to a Vec cannot fail");
             text.push(b'\n');
             if text.len() >= CHUNK_BYTES {
-                sender.send_chunk(std::mem::take(&mut text)).await?;
+                let chunk = std::mem::take(&mut text);
+                sender.send_unless_evicted(chunk, &mut remaining_hold_time, permits.wait_until_contended()).await?;
             }
         }
-        if text.is_empty() { Ok(()) } else { sender.send_chunk(text).await }
+        if text.is_empty() {
+            return Ok(());
+        }
+        sender.send_unless_evicted(text, &mut remaining_hold_time, permits.wait_until_contended()).await
     }
 }
 
@@ -230,7 +225,7 @@ pub(super) async fn list_history(
     let selection = Selection::read(&api, filter).await?;
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
     tokio::spawn(async move {
-        if selection.send_lines(&sender).await.is_ok() {
+        if selection.send_lines(&sender, &api.history_permits).await.is_ok() {
             sender.finish().await;
         }
     });

@@ -11,6 +11,7 @@ mod explain;
 mod follower_service;
 mod followers;
 mod history;
+mod history_permits;
 mod hosts;
 mod instances;
 mod json;
@@ -53,6 +54,7 @@ use self::body::BodyBudget;
 pub(crate) use self::body::MAX_BODY_BYTES;
 use self::error::{ApiError, ApiResult, quote_value};
 pub(crate) use self::follower_service::FollowerState;
+use self::history_permits::HistoryPermits;
 pub(crate) use self::lookups::LookupState;
 pub(crate) use self::parse::{READ_ONLY_FIELDS, WRITABLE_FIELDS, borrow_check, parse_check, parse_hosts, parse_ports};
 pub(crate) use self::server::Listener;
@@ -78,7 +80,9 @@ pub(crate) struct ApiState {
     follower_permits: Arc<Semaphore>,
     fetch_pacer: followers::FetchPacer,
     sample_permits: Semaphore,
-    history_permits: Arc<Semaphore>,
+    history_permits: HistoryPermits,
+    /// Separate from `history_permits`, so that no reader delays a revert.
+    revert_permits: HistoryPermits,
     /// The protocol runs one survey at a time.
     survey_lock: Mutex<()>,
 }
@@ -100,7 +104,8 @@ impl ApiState {
             follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),
             fetch_pacer: Default::default(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),
-            history_permits: Semaphore::new(history::MAX_CONCURRENT_READS).into(),
+            history_permits: HistoryPermits::new("reads of the history"),
+            revert_permits: HistoryPermits::new("reverts"),
             survey_lock: Mutex::new(()),
         };
         (state, dispatcher)

@@ -18,7 +18,7 @@ use zroute_table::Row;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::explain::convert_row;
-use super::history::{acquire_read_permit, parse_max_age_ms};
+use super::history::parse_max_age_ms;
 use super::json::decode_health_settings;
 use super::write_client::{WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
@@ -213,7 +213,7 @@ async fn attempt_revert(
     target: Target,
     is_dry_run: bool,
 ) -> ApiResult<Json<RevertResult>> {
-    let (permit, agent) = (acquire_read_permit(api).await?, api.agent.clone());
+    let (permit, agent) = (api.revert_permits.acquire_permit().await?, api.agent.clone());
     let version = if let Target::Version(version) = target { Some(version) } else { None };
     let snapshot = agent.protocol.run_query(move |driver| driver.snapshot_own_history(version)).await?;
     let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
@@ -223,7 +223,7 @@ async fn attempt_revert(
         return Ok(Json(result));
     }
     let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
-    let client = WriteClient { connection: client.connection.clone(), options };
+    let client = client.clone().with_options(options);
     let Json(written) = submit_write(api, &client, Write::Changes(changes), Some(permit)).await?;
     Ok(Json(RevertResult { version: written.version, dry_run: false, ..result }))
 }

@@ -152,17 +152,34 @@ impl StreamSender {
                 return Ok(());
             }
             text.drain(..std::mem::take(&mut skipped_byte_count));
-            let start_time = Instant::now();
-            let wait_for_eviction = async {
-                sleep(remaining_hold_time).await;
-                self.agent.page_budget.wait_until_contended().await;
-            };
-            tokio::select! {
-                result = self.send_chunk(text) => result?,
-                () = wait_for_eviction, if is_large => return Err(StreamError::Lagged),
+            if is_large {
+                let contention = self.agent.page_budget.wait_until_contended();
+                self.send_unless_evicted(text, &mut remaining_hold_time, contention).await?;
+            } else {
+                self.send_chunk(text).await?;
             }
-            remaining_hold_time = remaining_hold_time.saturating_sub(start_time.elapsed());
         }
+    }
+
+    /// Like [`Self::send_chunk`], and subtracts its duration from `remaining_hold_time`. Once that is used up, it fails
+    /// if `contention` completes.
+    pub(super) async fn send_unless_evicted(
+        &self,
+        text: Vec<u8>,
+        remaining_hold_time: &mut Duration,
+        contention: impl Future<Output = ()>,
+    ) -> Result<(), StreamError> {
+        let start_time = Instant::now();
+        let wait_for_eviction = async {
+            sleep(*remaining_hold_time).await;
+            contention.await;
+        };
+        tokio::select! {
+            result = self.send_chunk(text) => result?,
+            () = wait_for_eviction => return Err(StreamError::Lagged),
+        }
+        *remaining_hold_time = remaining_hold_time.saturating_sub(start_time.elapsed());
+        Ok(())
     }
 
     /// Waits, without a time limit, until the socket has accepted the previous chunk or is closed.

@@ -28,6 +28,7 @@ pub(super) struct WriteHeaders {
     actor: Option<String>,
 }
 
+#[derive(Clone)]
 pub(super) struct WriteClient {
     pub(super) connection: ClientConnection,
     pub(super) options: WriteOptions,
@@ -38,6 +39,10 @@ impl WriteClient {
         let value = headers.get(ACTOR_HEADER).filter(|value| !value.is_empty());
         let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
         Ok(Self { connection, options: WriteOptions { actor, is_forced, expected_state: None } })
+    }
+
+    pub(super) fn with_options(self, options: WriteOptions) -> Self {
+        Self { options, ..self }
     }
 }
 

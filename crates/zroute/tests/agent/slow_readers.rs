@@ -8,7 +8,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use zroute_client::{Change, InstanceFilter, Row, WatchEvent};
+use zroute_client::{Change, HistoryFilter, InstanceFilter, Revert, Row, WatchEvent};
 
 use crate::harness::{TIMEOUT, TestAgent, create_row, create_upserts, wait_until};
 
@@ -83,6 +83,23 @@ async fn slow_readers_of_different_states_lose_their_memory_to_another_reader() 
     assert_tiny_app_is_served(&agent).await;
     assert_eq!(agent.list_ids(InstanceFilter::default()).await.len(), ROW_COUNT + 1);
     tokio::time::timeout(TIMEOUT, readers.join_next()).await.expect("no slow reader was disconnected");
+}
+
+/// K1018.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_readers_of_the_history_block_neither_a_revert_nor_another_reader() {
+    let agent = TestAgent::start_single().await;
+    let version = agent.client.commit_transaction(&create_upserts(40_000, "web", 1)).await.unwrap();
+    agent.client.delete_instance("i0").await.unwrap();
+    let mut readers = JoinSet::new();
+    for _ in 0..2 {
+        readers.spawn(read_slowly(open_stream(&agent, "/v1/history", "\"id\"").await));
+    }
+    let revert = Revert { to_version: Some(version), ..Revert::default() };
+    assert_eq!(agent.client.revert_rows(&revert).await.unwrap().change_count, 1);
+    assert!(readers.try_join_next().is_none(), "the revert has ended a slow reader");
+    let filter = HistoryFilter { limit: Some(1), ..HistoryFilter::default() };
+    assert_eq!(agent.client.list_history(&filter).await.unwrap().collect().await.unwrap().len(), 1);
 }
 
 #[tokio::test]
