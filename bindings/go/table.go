@@ -22,8 +22,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 )
 
@@ -37,7 +37,9 @@ type Table struct {
 
 // The garbage collector closes a mapping, so that Close cannot free it during another goroutine's call.
 type mapping struct {
-	table C.uintptr_t
+	table     C.uintptr_t
+	waitMutex sync.Mutex
+	waits     map[waitKey]*sharedWait
 }
 
 // Open maps the table at path. The error matches [io/fs.ErrNotExist] until the agent has been ready for the first time.
@@ -55,7 +57,7 @@ func Open(path string) (*Table, error) {
 		}
 		return nil, &openError{message: string(message), cause: errno}
 	}
-	current := &mapping{C.uintptr_t(uintptr(unsafe.Pointer(handle)))}
+	current := &mapping{table: C.uintptr_t(uintptr(unsafe.Pointer(handle))), waits: map[waitKey]*sharedWait{}}
 	runtime.AddCleanup(current, func(handle *C.zroute_table) { C.zroute_close(handle) }, handle)
 	table := &Table{}
 	table.mapping.Store(current)
@@ -122,23 +124,6 @@ func (t *Table) Lookup(app string, query Query, limit int) ([]Instance, error) {
 	}
 	defer C.zroute_free_list(list)
 	return copyInstances(list), convertStatus(status)
-}
-
-// WaitForRoute blocks until query admits a live or last known instance of app, or returns [ErrNoRoute] after timeout.
-// It does not poll, and occupies a thread meanwhile.
-func (t *Table) WaitForRoute(app string, query Query, timeout time.Duration) error {
-	current := t.mapping.Load()
-	if current == nil {
-		return ErrClosed
-	}
-	var flat C.go_query
-	text, err := query.flatten(&flat, nil)
-	if err != nil {
-		return err
-	}
-	status := C.go_wait_for_route(current.table, app, &flat, toChars(text), C.uint64_t(max(timeout, 0).Milliseconds()))
-	runtime.KeepAlive(current)
-	return convertStatus(status)
 }
 
 // AppendApp appends to buffer the app whose rows list host: an exact name first, and then the longest wildcard. Case, a

@@ -3,6 +3,7 @@ package library
 import (
 	"errors"
 	"fmt"
+	"runtime/pprof"
 	"testing"
 	"time"
 
@@ -76,5 +77,32 @@ func TestPolicy(t *testing.T) {
 		sleeper.State = "running"
 		founder.writeRows(sleeper)
 		checkError(t, <-result)
+	})
+
+	// K1016: each caller held a thread.
+	t.Run("waiting callers share a bounded number of threads", func(t *testing.T) {
+		const callerCount, appCount, maxThreadCount = 3000, 300, 500
+		results := make(chan error, callerCount)
+		var rows []row
+		for index := range callerCount {
+			app := fmt.Sprintf("late-%d", index%appCount)
+			go func() { results <- table.WaitForRoute(app, zroute.Query{}, timeout) }()
+			if index < appCount {
+				rows = append(rows, createRow(app, "10.0.0.4:80", "v1"))
+				rows[index].App = app
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if len(results) > 0 {
+			t.Errorf("a wait for an app without rows returned %v", <-results)
+			return
+		}
+		founder.writeRows(rows...)
+		for range callerCount {
+			checkError(t, <-results)
+		}
+		if count := pprof.Lookup("threadcreate").Count(); count > maxThreadCount {
+			t.Errorf("the process has created %d threads, expected at most %d", count, maxThreadCount)
+		}
 	})
 }

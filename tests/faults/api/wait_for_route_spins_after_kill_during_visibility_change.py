@@ -13,7 +13,7 @@ one request for a sleeping app on each worker thread stops the example proxy fro
 --control kills the agent after the drain.
 """
 
-# case: open K1016
+# case: fixed K1016
 
 import ctypes
 import http.client

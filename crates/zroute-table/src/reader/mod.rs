@@ -163,8 +163,9 @@ impl Reader {
     pub fn get_table_stamp(&self) -> Result<u64, LookupError<u64>> {
         self.read(|snapshot| {
             let load_commit_sequence = || snapshot.words.acquire(header::COMMIT_SEQUENCE);
-            let commit_sequence = load_sequence(snapshot, header::IS_CHANGING_ROUTES, load_commit_sequence)?;
-            compute_stamp(snapshot, mix_bits(commit_sequence) ^ u64::from(snapshot.gap_list.revision))
+            let commit_sequence =
+                load_sequence(snapshot, header::IS_CHANGING_ROUTES, load_commit_sequence, generate_seed)?;
+            compute_stamp(snapshot, mix_bits(commit_sequence) ^ u64::from(snapshot.gap_list.revision), generate_seed)
         })
     }
 
@@ -172,10 +173,11 @@ impl Reader {
     /// visibility and with the order of regions, unless the app has no running instance. It is stale if a lookup of the
     /// app is. It covers neither startable instances nor which servers are overdue.
     pub fn get_app_stamp(&self, app: &str) -> Result<u64, LookupError<u64>> {
-        self.get_trie_stamp(app, TrieKind::Routes)
+        self.get_trie_stamp(app, TrieKind::Routes, generate_seed)
     }
 
-    fn get_trie_stamp(&self, app: &str, kind: TrieKind) -> Result<u64, LookupError<u64>> {
+    /// See [`load_sequence`] for `get_substitute`.
+    fn get_trie_stamp(&self, app: &str, kind: TrieKind, get_substitute: fn() -> u64) -> Result<u64, LookupError<u64>> {
         let mut folded = None;
         let app = fold_case(app, &mut folded);
         let mut stamp = 0;
@@ -191,7 +193,7 @@ impl Reader {
                 }
                 Kind::List | Kind::Branch => mix_bits(snapshot.words.load(root.get_offset())?),
             };
-            stamp = compute_stamp(snapshot, content ^ u64::from(snapshot.is_in_gap_list(app)?))?;
+            stamp = compute_stamp(snapshot, content ^ u64::from(snapshot.is_in_gap_list(app)?), get_substitute)?;
             pick::get_certainty(snapshot, app, subtree)
         });
         attach_answer(status, stamp)
@@ -373,13 +375,18 @@ fn attach_answer<T>(status: Result<(), LookupError<()>>, answer: T) -> Result<T,
     }
 }
 
-/// Returns the result of `load`, or a new value in each call while the header word `flag` says that answers are ahead of it.
-fn load_sequence(snapshot: &Snapshot<'_>, flag: usize, load: impl FnOnce() -> ReadResult<u64>) -> ReadResult<u64> {
-    if snapshot.words.acquire(flag)? == 0 { load() } else { Ok(generate_seed()) }
+/// Returns the result of `load`, or that of `get_substitute` while the header word `flag` says that answers are ahead of it.
+fn load_sequence(
+    snapshot: &Snapshot<'_>,
+    flag: usize,
+    load: impl FnOnce() -> ReadResult<u64>,
+    get_substitute: fn() -> u64,
+) -> ReadResult<u64> {
+    if snapshot.words.acquire(flag)? == 0 { load() } else { Ok(get_substitute()) }
 }
 
-fn compute_stamp(snapshot: &Snapshot<'_>, content: u64) -> ReadResult<u64> {
+fn compute_stamp(snapshot: &Snapshot<'_>, content: u64, get_substitute: fn() -> u64) -> ReadResult<u64> {
     let topology_sequence =
-        load_sequence(snapshot, header::IS_CHANGING_TOPOLOGY, || snapshot.load_topology_sequence())?;
+        load_sequence(snapshot, header::IS_CHANGING_TOPOLOGY, || snapshot.load_topology_sequence(), get_substitute)?;
     Ok(mix_bits(mix_bits(mix_bits(snapshot.seed) ^ topology_sequence) ^ content))
 }

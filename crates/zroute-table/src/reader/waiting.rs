@@ -58,7 +58,7 @@ impl Future for AppChange<'_> {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let reader = self.reader;
+        let (reader, is_first_poll) = (self.reader, self.id.is_none());
         let mut state = reader.waiters.lock_state();
         state.next_id += 1;
         let id = *self.id.get_or_insert(state.next_id);
@@ -71,7 +71,14 @@ impl Future for AppChange<'_> {
         }
         drop(state);
         // The thread may have passed a change before the registration.
-        if reader.get_stamps(&self.app) == self.stamps { Poll::Pending } else { Poll::Ready(()) }
+        if reader.get_stamps(&self.app) != self.stamps {
+            if !is_first_poll {
+                return Poll::Ready(());
+            }
+            // However often the app changes, a loop over these futures yields to its timeout and to other tasks.
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
     }
 }
 
@@ -127,8 +134,12 @@ impl Reader {
         true
     }
 
+    /// A writer can stop for any time within a change of visibility, where the answer may change while no sequence does.
+    /// These stamps then change once in [`MAX_SLEEP`]. A new value in each call would make every caller spin.
     fn get_stamps(&self, app: &Label) -> Stamps {
-        [TrieKind::Routes, TrieKind::Startable].map(|kind| self.get_trie_stamp(app.as_str(), kind))
+        let count_sleep_intervals = || !(header::read_clock_ms() / MAX_SLEEP.as_millis() as u64);
+        [TrieKind::Routes, TrieKind::Startable]
+            .map(|kind| self.get_trie_stamp(app.as_str(), kind, count_sleep_intervals))
     }
 
     /// Runs until no caller waits.

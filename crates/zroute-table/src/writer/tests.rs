@@ -5,12 +5,15 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Writer;
-use crate::{LookupError, OwnerIndex, OwnerVisibility, Reader, Row, State};
+use crate::{LookupError, OwnerIndex, OwnerVisibility, Reader, Row, Selection, State};
 
 const OWNER_COUNT: u64 = 20;
 /// The most instances of each app. The sizes cover a lone record, lists and branches.
@@ -176,6 +179,46 @@ fn change_of_visibility_shows_only_the_previous_or_the_next_answer() {
         writer.set_owner_visibility(owner, pair[1]);
         STORE_HOOK.set(None);
     }
+}
+
+/// K1016.
+#[test]
+fn wait_for_a_route_times_out_and_sees_the_route_after_every_store_of_a_visibility_change() {
+    let mut writer = Writer::create_anonymous().unwrap();
+    let region = writer.add_region("nrt").unwrap();
+    let owner = writer.add_owner("nrt-1", region).unwrap();
+    let row = Row {
+        id: "a",
+        app: "web",
+        address: ([127, 0, 0, 1], 80).into(),
+        state: State::Running,
+        weight: 1,
+        metadata: &[],
+        version: 1,
+        writer_id: 0,
+        standing: crate::Standing::Current,
+        checksum: 0,
+        health: &[],
+    };
+    writer.upsert_row(owner, &row);
+    writer.commit();
+    let (reader, (sender, receiver)) = (writer.create_reader().unwrap(), mpsc::channel());
+    let start_wait = |reader: Reader, timeout, sender: mpsc::Sender<bool>| {
+        thread::spawn(move || sender.send(reader.wait_for_route("web", &Selection::default(), timeout)))
+    };
+    let (failure_timeout, mut is_waiting) = (Duration::from_secs(60), true);
+    start_wait(reader.clone(), 2 * failure_timeout, sender);
+    STORE_HOOK.set(Some(Box::new(move || {
+        let has_route = matches!(reader.pick("web", 0), Ok(Some(_)) | Err(LookupError::Stale(Some(_))));
+        let (short_sender, short_receiver) = mpsc::channel();
+        start_wait(reader.clone(), Duration::from_millis(20), short_sender);
+        assert_eq!(short_receiver.recv_timeout(failure_timeout), Ok(has_route));
+        if has_route && std::mem::take(&mut is_waiting) {
+            assert_eq!(receiver.recv_timeout(failure_timeout), Ok(true));
+        }
+    })));
+    writer.set_owner_visibility(owner, OwnerVisibility::Routable);
+    STORE_HOOK.set(None);
 }
 
 #[test]
