@@ -13,7 +13,8 @@ documented bound on connections before the one on waits, so no request gets 503.
 --control sends the same requests without wait_seconds.
 """
 
-# case: open K1013
+# case: fixed K1013
+# case: fixed K1013 -- --open
 
 import collections
 import resource

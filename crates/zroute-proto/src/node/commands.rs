@@ -68,6 +68,11 @@ impl Node {
         self.with_propagation(|propagation, cx| propagation.start_wait(cx, id, request))
     }
 
+    /// Ends a wait of [`Self::start_wait`] without an event, unless it has ended already.
+    pub fn cancel_wait(&mut self, id: WaitId) {
+        self.with_propagation(|propagation, cx| propagation.cancel_wait(cx, id));
+    }
+
     /// Renews the leases of the running instances in `changes`, and keeps renewing them until `token` is dropped.
     ///
     /// The driver calls it before it submits or refuses a write, and holds `token` while the client waits for the reply.

@@ -68,6 +68,11 @@ impl PropagationTracker {
         Ok(())
     }
 
+    pub(crate) fn cancel_wait(&mut self, cx: &mut Context<'_>, id: WaitId) {
+        self.rounds.remove_wait(id);
+        cx.schedule_batch();
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         cx: &mut Context<'_>,

@@ -114,6 +114,11 @@ impl Rounds {
         Ok(())
     }
 
+    /// [`Self::finish_waits`] removes a round that has no wait left.
+    pub(super) fn remove_wait(&mut self, id: WaitId) {
+        self.rounds.values_mut().for_each(|round| round.waits.retain(|wait| wait.id != id));
+    }
+
     pub(super) fn has_outdated_members(&self, cx: &Context<'_>) -> bool {
         !self.rounds.is_empty() && self.member_revision != Some(cx.replicas.get_member_revision())
     }

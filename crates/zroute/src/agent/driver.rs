@@ -365,11 +365,16 @@ impl Driver {
         &mut self,
         request: WaitRequest,
         report_result: WaitCallback,
-    ) -> Result<(), UnknownVersion> {
+    ) -> Result<WaitId, UnknownVersion> {
         self.next_wait_id += 1;
         self.node.start_wait(self.get_time(), WaitId(self.next_wait_id), request)?;
         self.pending_waits.insert(WaitId(self.next_wait_id), report_result);
-        Ok(())
+        Ok(WaitId(self.next_wait_id))
+    }
+
+    pub(crate) fn cancel_wait(&mut self, id: WaitId) {
+        self.pending_waits.remove(&id);
+        self.node.cancel_wait(id);
     }
 
     /// Begins a leave. `report_result` gets the outcome of its deletes, unless this fails.

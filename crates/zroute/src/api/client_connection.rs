@@ -133,12 +133,15 @@ impl ClientConnection {
         }
     }
 
-    /// Returns soon after the client has closed the connection. It must follow [`Self::lock_if_connected`].
-    ///
-    /// Meanwhile the connection does not count against the listener's limit, so that writes on a stalled disk
-    /// exclude no renewal. The caller must bound the number of concurrent calls.
+    /// Until the loan is dropped, the connection does not count against the listener's limit, so that requests that wait
+    /// exclude no write or lookup. The caller must bound the number of loans.
+    pub(super) fn lend_permit(&self) -> PermitLoan {
+        PermitLoan::new(self.lock_state().connection_permits.clone())
+    }
+
+    /// Returns soon after the client has closed the connection.
     pub(super) async fn wait_until_closed(&self) {
-        let _loan = PermitLoan::new(self.lock_state().connection_permits.clone());
+        self.wait_for_end_of_input().await;
         while matches!(self.lock_state().probe_client(), Ok(Some(true) | None)) {
             sleep(END_OF_INPUT_POLL_INTERVAL).await;
         }
@@ -174,7 +177,7 @@ impl ClientConnection {
 }
 
 pub(super) fn create_disconnected_error() -> ApiError {
-    let message = "the client closed its connection before the agent began the request";
+    let message = "the client closed its connection before the agent began or answered the request";
     ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message)
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
@@ -12,12 +13,13 @@ use zroute_client::{DEFAULT_WAIT_TIMEOUT, MAX_WAIT_TIMEOUT, Propagation};
 use zroute_proto::{PropagationReport, WaitRequest};
 
 use super::ApiState;
+use super::client_connection::{ClientConnection, create_disconnected_error};
 use super::error::{ApiError, ApiResult};
 use super::members::encode_large;
 use super::parameters::Query;
-use crate::agent::ProtocolStopped;
+use crate::agent::{Agent, ProtocolStopped};
 
-/// Waits that the protocol holds, including those whose client has disconnected.
+/// Waits that the protocol holds.
 pub(super) const MAX_PENDING_WAITS: usize = 4096;
 
 /// Stands for a member that the data directory of an earlier release has counted, and that has not returned.
@@ -41,11 +43,34 @@ fn parse_timeout(seconds: f64) -> ApiResult<Duration> {
     })
 }
 
+/// Runs a wait in the protocol, and removes it from there if `cancellation` completes first.
+async fn run_wait(
+    agent: &Agent,
+    request: WaitRequest,
+    cancellation: impl Future<Output = ()>,
+) -> ApiResult<Arc<PropagationReport>> {
+    let (sender, receiver) = oneshot::channel();
+    let report_result = Box::new(move |report| drop(sender.send(report)));
+    let id =
+        agent.protocol.run_query(move |driver| driver.start_wait(request, report_result)).await?.map_err(|error| {
+            let version = request.version.unwrap_or(0);
+            ApiError::invalid(format!("version {version} is invalid: {error}; ask the agent that took the write"))
+        })?;
+    tokio::select! {
+        report = receiver => Ok(report.map_err(|_| ProtocolStopped)?),
+        () = cancellation => {
+            agent.protocol.run_query(move |driver| driver.cancel_wait(id)).await?;
+            Err(create_disconnected_error())
+        }
+    }
+}
+
 /// Waits until every member's lookups show this node's changes up to a version, and its drain state.
 #[utoipa::path(get, path = "/v1/propagation", tag = "writes", params(PropagationParameters),
     responses((status = 200, description = "The members' answers, also at the timeout", body = Propagation)))]
 pub(super) async fn wait_for_propagation(
     State(api): State<Arc<ApiState>>,
+    Extension(connection): Extension<ClientConnection>,
     Query(PropagationParameters { version, timeout_seconds, allow_unreachable }): Query<PropagationParameters>,
 ) -> ApiResult<Response> {
     let timeout = timeout_seconds.map_or(Ok(DEFAULT_WAIT_TIMEOUT), parse_timeout)?;
@@ -54,15 +79,13 @@ pub(super) async fn wait_for_propagation(
     let permit = api.wait_permits.clone().try_acquire_owned().map_err(|_| {
         ApiError::unavailable("overloaded", format!("{MAX_PENDING_WAITS} waits for writes are in progress"))
     })?;
-    let (sender, receiver) = oneshot::channel();
-    let report_result = Box::new(move |report| drop((permit, sender.send(report))));
-    api.agent.protocol.run_query(move |driver| driver.start_wait(request, report_result)).await?.map_err(|error| {
-        ApiError::invalid(format!(
-            "version {} is invalid: {error}; ask the agent that took the write",
-            version.unwrap_or(0)
-        ))
-    })?;
-    let report = receiver.await.map_err(|_| ProtocolStopped)?;
+    let (_loan, agent, (mut sender, receiver)) = (connection.lend_permit(), api.agent.clone(), oneshot::channel());
+    // The task outlives this handler, which is dropped if the client disconnects.
+    tokio::spawn(async move {
+        let (result, _permit) = (run_wait(&agent, request, sender.closed()).await, permit);
+        let _ = sender.send(result);
+    });
+    let report = receiver.await.map_err(|_| ProtocolStopped)??;
     let unnamed_count = api.agent.protocol.run_query(|driver| driver.count_unnamed_members()).await?;
     encode_large(move || {
         let mut report = Arc::unwrap_or_clone(report);

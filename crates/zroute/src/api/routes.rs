@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -10,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use zroute_client::Routes;
 use zroute_table::{InstanceBuffer, InstanceRef, LookupError, Row, Selection};
 
+use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult};
 use super::json::write_route_fields;
 use super::lookups::{LookupState, check_staleness, create_response};
@@ -54,19 +56,24 @@ pub(super) fn try_write_routes(state: &LookupState, app: &str, query: &str, body
     responses((status = 200, description = "The routes; none for an unknown app", body = Routes)))]
 pub(super) async fn get_routes(
     State(state): State<Arc<LookupState>>,
+    Extension(connection): Extension<ClientConnection>,
     Segment(app): Segment,
     RawQuery(query): RawQuery,
 ) -> ApiResult<Response> {
     let (app, parameters) = (parse_name("app", &app)?, RouteParameters::parse(&query.unwrap_or_default())?);
     let (deadline, lookup) = (Instant::now() + parameters.get_wait(), Arc::new(Lookup { app, parameters }));
+    let mut permits = None;
     loop {
         let change = (Instant::now() < deadline).then(|| state.get_table().watch_app(&lookup.app));
         if let Some(body) = lookup.clone().find_answer(&state, change.is_some()).await? {
             return Ok(create_response(StatusCode::OK, body));
         }
-        let _permit = state.waiting_lookup_permits.try_acquire().map_err(|_| {
-            ApiError::unavailable("overloaded", format!("{MAX_WAITING_LOOKUPS} lookups are waiting for a route"))
-        })?;
+        if permits.is_none() {
+            let wait_permit = state.waiting_lookup_permits.try_acquire().map_err(|_| {
+                ApiError::unavailable("overloaded", format!("{MAX_WAITING_LOOKUPS} lookups are waiting for a route"))
+            })?;
+            permits = Some((wait_permit, connection.lend_permit()));
+        }
         if let Some(change) = change {
             let _ = timeout_at(deadline, change).await;
         }

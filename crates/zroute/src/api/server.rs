@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{Request, StatusCode, Version};
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request, StatusCode, Version};
 use axum::response::IntoResponse;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -33,7 +34,7 @@ use tokio_rustls::TlsAcceptor;
 use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
-use super::client_connection::{self, ClientConnection};
+use super::client_connection::{self, ClientConnection, create_disconnected_error};
 use super::direct_writes::DirectWrites;
 use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
@@ -45,6 +46,9 @@ use crate::socket_activation::{SocketName, SocketStore};
 /// For each listener, so that the clients of one cannot exclude those of another. Further connections wait in the
 /// kernel's backlog.
 const MAX_CONNECTIONS: usize = 4096;
+/// While a listener has more connections, a read other than a plain lookup closes its own. Otherwise a burst of waits
+/// would leave enough idle ones in its client's pool to reach [`MAX_CONNECTIONS`].
+const MAX_REUSED_CONNECTIONS: usize = MAX_CONNECTIONS / 4 * 3;
 /// Bounds a request's headers, and the part of a body that is copied before other requests get a turn.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// A connection that sends no complete request for this long is closed.
@@ -116,9 +120,14 @@ impl Listener {
         while !service.is_ready() && Instant::now() < deadline {
             tokio::time::sleep(READY_POLL_INTERVAL).await;
         }
-        let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let (connection_permits, listener_token) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Arc::new(()));
         while let Ok(permit) = connection_permits.clone().acquire_owned().await {
-            let connection = Connection { service: service.clone(), request_runtime: request_runtime.clone(), permit };
+            let connection = Connection {
+                service: service.clone(),
+                request_runtime: request_runtime.clone(),
+                permit,
+                listener_token: listener_token.clone(),
+            };
             let result = match &self {
                 Self::Tcp(listener) => {
                     listener.accept().await.map(|(stream, _)| tokio::spawn(connection.serve(stream)))
@@ -225,10 +234,17 @@ impl Stream for ResettingSocket {
     }
 }
 
+/// Returns whether `request` changes nothing, so that it can end with its connection.
+fn is_read<B>(request: &Request<B>) -> bool {
+    request.method().is_safe() || request.uri().path() == "/v1/survey"
+}
+
 struct Connection {
     service: Service,
     request_runtime: Handle,
     permit: OwnedSemaphorePermit,
+    /// Each connection of the listener holds a clone, also while it has a loan of a permit.
+    listener_token: Arc<()>,
 }
 
 impl Connection {
@@ -270,8 +286,9 @@ impl Connection {
             let Ok(rest) = Box::pin(writes.serve_writes(unanswered, IDLE_TIMEOUT)).await else { return };
             unanswered = rest;
         }
-        let (router, access, is_upgraded) =
-            (&TowerToHyperService::new(router.clone()), &lookups.access, AtomicBool::new(false));
+        let (router, access, needs_linger) =
+            (&TowerToHyperService::new(router.clone()), &lookups.access, &AtomicBool::new(true));
+        let (client, listener_token) = (&client, &self.listener_token);
         let tls_config = unanswered.starts_with(&[TLS_HANDSHAKE_RECORD]).then(|| access.get_tls_config()).flatten();
         let mut stream: Box<dyn wire::Stream> =
             Box::new(tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone()));
@@ -302,15 +319,26 @@ impl Connection {
                         {
                             return Ok(error.into_response());
                         }
-                        router.call(request).await
+                        if !is_read(&request) {
+                            return router.call(request).await;
+                        }
+                        let mut response = tokio::select! {
+                            biased;
+                            response = router.call(request) => response?,
+                            () = client.wait_until_closed() => create_disconnected_error().into_response(),
+                        };
+                        if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                            needs_linger.store(false, Ordering::Relaxed);
+                        } else if Arc::strong_count(listener_token) > MAX_REUSED_CONNECTIONS {
+                            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                            needs_linger.store(false, Ordering::Relaxed);
+                        }
+                        Ok(response)
                     };
                     respond.right_future()
                 }
             };
-            future.inspect_ok(|response| {
-                lookups.metrics.count_response(response.status());
-                is_upgraded.store(response.status() == StatusCode::SWITCHING_PROTOCOLS, Ordering::Relaxed);
-            })
+            future.inspect_ok(|response| lookups.metrics.count_response(response.status()))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -325,7 +353,7 @@ impl Connection {
         let mut socket = client.clone();
         if let Err(error) = connection.await {
             tracing::debug!(%error, "an API connection failed");
-        } else if !is_upgraded.load(Ordering::Relaxed) && socket.shutdown().await.is_ok() {
+        } else if needs_linger.load(Ordering::Relaxed) && socket.shutdown().await.is_ok() {
             let _ = tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
         }
     }

@@ -216,6 +216,7 @@ async fn wait_for_late_result<T>(
     receiver: oneshot::Receiver<T>,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> ApiResult<T> {
+    let _loan = client.lend_permit();
     tokio::select! {
         result = run_with_guard(receiver, body_permit, sleep(BODY_PERMIT_TIMEOUT - MIN_STALLED_WAIT)) => {
             Ok(result.map_err(|_| ProtocolStopped)?)

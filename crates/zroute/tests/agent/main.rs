@@ -24,6 +24,7 @@ mod slow_readers;
 mod stops;
 mod storage;
 mod upgrade;
+mod waiting_clients;
 mod watch;
 mod watch_consistency;
 mod watch_cursors;
