@@ -6,9 +6,9 @@
 //! A frame is its length (4 bytes), a header, a block of records, a block of their changes, the large transactions as their
 //! owners have sealed them, and a checksum.
 
-use std::io::Read;
+use std::io::{self, ErrorKind, Read};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
 use zroute_sys::map_ahead;
@@ -249,19 +249,27 @@ impl Frame {
     }
 }
 
-/// Returns the next payload of `file`, unless the file has ended, is torn or cannot be read.
-fn read_payload(file: &mut impl Read) -> Option<Bytes> {
-    let mut length = [0; LENGTH_BYTES];
-    file.read_exact(&mut length).ok()?;
-    let length = Some(u32::from_le_bytes(length) as usize).filter(|length| (1..=MAX_FRAME_BYTES).contains(length))?;
-    let mut payload = vec![0; length];
-    file.read_exact(&mut payload).ok()?;
-    Some(payload.into())
+/// Returns the next payload of `file`, or `None` if the file has ended or is torn.
+fn read_payload(file: &mut impl Read) -> io::Result<Option<Bytes>> {
+    let mut read_bytes = |byte_count| {
+        let mut bytes = vec![0; byte_count];
+        match file.read_exact(&mut bytes) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            result => result.map(|()| Some(Bytes::from(bytes))),
+        }
+    };
+    match read_bytes(LENGTH_BYTES)?.map(|mut length| length.get_u32_le() as usize) {
+        Some(length @ 1..=MAX_FRAME_BYTES) => read_bytes(length),
+        _ => Ok(None),
+    }
 }
 
 /// Yields the payloads of `files`, with `None` before those of each.
-fn read_payloads(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = Option<Bytes>> {
-    files.flat_map(|mut file| [None].into_iter().chain(std::iter::from_fn(move || read_payload(&mut file)).map(Some)))
+fn read_payloads(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = io::Result<Option<Bytes>>> {
+    files.flat_map(|mut file| {
+        let payloads = std::iter::from_fn(move || read_payload(&mut file).transpose());
+        [Ok(None)].into_iter().chain(payloads.map(|payload| payload.map(Some)))
+    })
 }
 
 fn decode_frame(payload: Option<Bytes>) -> Frame {
@@ -272,14 +280,22 @@ fn decode_frame(payload: Option<Bytes>) -> Frame {
     })
 }
 
-/// Decodes and validates `files`, oldest first, for [`crate::Node::start_checkpoint`]. It skips what is damaged.
-pub fn read_frames(files: impl Iterator<Item = impl Read>) -> impl Iterator<Item = Frame> {
-    read_payloads(files).map(decode_frame)
+/// Decodes and validates the content of `files`, oldest first, for [`crate::Node::start_checkpoint`]. It skips what is
+/// damaged.
+pub fn read_frames<'a>(files: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = Frame> {
+    read_payloads(files).map(|payload| decode_frame(payload.expect("reading a slice cannot fail")))
 }
 
 /// Like [`read_frames`], on other threads, which work ahead of `replay`.
-pub fn read_frames_ahead(files: impl Iterator<Item = impl Read>, replay: impl FnOnce(&mut dyn Iterator<Item = Frame>)) {
-    let mut payloads = read_payloads(files);
+///
+/// A failed read ends the frames and is returned. The node then lacks rows that the files may hold, and must not run.
+pub fn read_frames_ahead(
+    files: impl Iterator<Item = impl Read>,
+    replay: impl FnOnce(&mut dyn Iterator<Item = Frame>),
+) -> io::Result<()> {
+    let mut result = Ok(());
+    let mut payloads =
+        read_payloads(files).map_while(|payload| payload.map_err(|error| result = Err(error)).ok()).fuse();
     let batches = std::iter::from_fn(|| {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < DECODED_BATCH_BYTES
@@ -291,6 +307,8 @@ pub fn read_frames_ahead(files: impl Iterator<Item = impl Read>, replay: impl Fn
     });
     let decode_batch = |batch: Vec<_>| Vec::from_iter(batch.into_iter().map(decode_frame));
     std::thread::scope(|scope| replay(&mut map_ahead(scope, batches, DECODED_BATCH_COUNT, &decode_batch).flatten()));
+    drop(payloads);
+    result
 }
 
 #[cfg(test)]
@@ -330,6 +348,17 @@ mod tests {
             }
             assert_eq!(read_versions(&damaged), expected, "at offset {offset}");
         }
+    }
+
+    /// K1001.
+    #[test]
+    fn failed_read_is_an_error_and_not_the_end_of_a_file() {
+        let (file, mut frame_count) = (encode_frame(5, &create_changes("a").encoded), 0);
+        let unreadable = std::fs::File::open("/").unwrap();
+        let result = read_frames_ahead([Read::chain(file.as_slice(), unreadable)].into_iter(), |frames| {
+            frame_count = frames.filter(|frame| frame.author.is_some()).count();
+        });
+        assert_eq!((frame_count, result.unwrap_err().kind()), (1, ErrorKind::IsADirectory));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 use std::panic::resume_unwind;
-use std::thread::{self, Scope};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Scope, ScopedJoinHandle};
 
 /// More threads gain little, since the work waits for memory.
 const MAX_THREAD_COUNT: usize = 8;
@@ -10,6 +11,17 @@ const MAX_THREAD_COUNT: usize = 8;
 const MIN_THREAD_ROWS: usize = 20_000;
 /// Smaller parts even out the threads' times.
 const PARTS_PER_THREAD: usize = 4;
+
+/// Runs `work` on a new thread. If none can be created, runs it on this one, and returns its result as the error.
+fn spawn_or_run<'scope, R: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    work: impl FnOnce() -> R + Send + 'scope,
+) -> Result<ScopedJoinHandle<'scope, R>, R> {
+    // A failed spawn drops its closure, so both attempts share `work`.
+    let shared_work = Arc::new(Mutex::new(Some(work)));
+    let run = move || shared_work.lock().ok().and_then(|mut work| work.take()).expect("only one attempt runs")();
+    thread::Builder::new().spawn_scoped(scope, run.clone()).map_err(|_| run())
+}
 
 /// Maps `items` in order, each on a thread of its own, with up to `thread_count` running ahead of the consumer.
 pub fn map_ahead<'scope, T: Send + 'scope, R: Send + 'scope>(
@@ -21,8 +33,11 @@ pub fn map_ahead<'scope, T: Send + 'scope, R: Send + 'scope>(
     let (mut items, mut threads) = (items.fuse(), VecDeque::new());
     std::iter::from_fn(move || {
         let started = items.by_ref().take(thread_count - threads.len());
-        threads.extend(started.map(|item| scope.spawn(move || map_item(item))));
-        threads.pop_front().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        threads.extend(started.map(|item| spawn_or_run(scope, move || map_item(item))));
+        Some(match threads.pop_front()? {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+            Err(result) => result,
+        })
     })
 }
 
@@ -40,7 +55,7 @@ pub fn visit_items<T: Send>(items: &mut [T], row_count: usize, visit_item: impl 
     thread::scope(|scope| {
         let mut parts = items.chunks_mut(part_length);
         let own_part = parts.next();
-        parts.for_each(|part| drop(scope.spawn(|| visit_part(part))));
+        parts.for_each(|part| drop(spawn_or_run(scope, || visit_part(part))));
         own_part.into_iter().for_each(visit_part);
     });
 }

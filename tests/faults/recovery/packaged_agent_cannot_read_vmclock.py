@@ -9,10 +9,12 @@ Expected: the package has a udev rule or a tmpfiles.d line for the device, and t
 --control gives the device the mode 0644.
 """
 
-# case: open K1007
+# case: fixed K1007
 
 import os
+import re
 import shutil
+import subprocess
 
 from harness import IS_CONTROL, SOURCE_DIRECTORY, ZROUTE, Fleet, make_upsert, report_result
 from inspection import get_metric
@@ -20,11 +22,12 @@ from vmclock_support import GENERATION_COUNTER_FLAG, GENERATION_COUNTER_OFFSET, 
 
 USER_ID = 65534
 
-package_files = [path for path in (SOURCE_DIRECTORY / "packaging").rglob("*") if path.is_file()]
-has_rule = any("vmclock" in path.read_text() for path in package_files if path.name != "zroute.service")
 fleet = Fleet(1)
 agent = fleet.nodes[0]
-create_device(fleet.directory, 0o644 if IS_CONTROL or has_rule else 0o600, GENERATION_COUNTER_FLAG)
+create_device(fleet.directory, 0o644 if IS_CONTROL else 0o600, GENERATION_COUNTER_FLAG)
+# What the installation runs, with the agent's id in place of the package's user and groups.
+rules = re.sub(r"(?<= )zroute\S*", str(USER_ID), (SOURCE_DIRECTORY / "packaging/debian/tmpfiles.conf").read_text())
+subprocess.run(["systemd-tmpfiles", "--create", "--prefix=/dev", "-"], input=rules, text=True, check=True)
 for path in (fleet.directory, fleet.key_file):
     os.chown(path, USER_ID, USER_ID)
 # The user may lack access to the directory of the program.

@@ -7,7 +7,7 @@ Expected: the rows as of the last backup.
 Got: `cp -a` has put the second backup into a subdirectory of the first. web-2 is lost, and web-1 is a fresh route again.
 """
 
-# case: open K1006
+# case: fixed K1006
 
 import re
 import signal
@@ -43,7 +43,9 @@ with fleet:
     node.kill(signal.SIGTERM)
     replace_disk(node, None)
     node.data_directory.mkdir()
-    run_commands(node, restore_commands)
+    # A restore must also work beside the directories that earlier ones have moved away.
+    for _ in range(3):
+        run_commands(node, restore_commands)
     node.start()
     wait_until(node.is_ready, 30, "the restored agent is ready")
     states = get_states(node, "web")

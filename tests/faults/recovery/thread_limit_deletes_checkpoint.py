@@ -9,7 +9,7 @@ Expected: web-1 stays stopped, and web-2 is recovered.
 --control sets no limit.
 """
 
-# case: open K1001
+# case: fixed K1001
 
 import os
 import shutil

@@ -9,7 +9,8 @@ Expected: web-1 stays stopped, and web-2 is recovered.
 --control injects nothing.
 """
 
-# case: open K1001
+# case: fixed K1001
+# case: fixed K1001 -- --open
 
 import sys
 import time

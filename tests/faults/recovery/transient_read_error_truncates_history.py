@@ -8,7 +8,7 @@ Expected: the history has its changes, and a revert succeeds.
 --control injects nothing.
 """
 
-# case: open K1002
+# case: fixed K1002
 
 import signal
 import time

@@ -80,7 +80,7 @@ impl Receiver<'_> {
         let files = paths.iter().map(File::open).collect::<Result<Vec<_>, _>>()?;
         let byte_count: u64 = paths.iter().flat_map(fs::metadata).map(|metadata| metadata.len()).sum();
         let (mut node, start) = (create_node(Writer::create_anonymous()?)?, Instant::now());
-        read_frames_ahead(files.into_iter(), |frames| node.start_checkpoint(frames, true));
+        read_frames_ahead(files.into_iter(), |frames| node.start_checkpoint(frames, true)).unwrap();
         let (row_count, expected) = (node.table().get_total_row_count(), self.node.table().get_total_row_count());
         println!("restore {case}: {:.2?} for {row_count} of {expected} rows in {byte_count} bytes", start.elapsed());
         Ok(())

@@ -6,6 +6,7 @@ use crate::timers::{Time, Timer};
 
 impl Node {
     /// Returns whether the table lacks replicas that the checkpoint may have. Otherwise the driver need not read that.
+    /// If it still does after [`Self::start_checkpoint`], the table could not grow, and the driver must keep those files.
     pub fn needs_checkpoint(&self) -> bool {
         self.replicas.needs_checkpoint()
     }

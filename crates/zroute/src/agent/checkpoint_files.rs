@@ -22,11 +22,18 @@ pub(super) struct CheckpointFiles {
     open_file: Option<(File, PathBuf)>,
     /// The size of the files besides that one.
     earlier_bytes: u64,
+    /// The start could not restore all of the oldest file, so no file of this process supersedes it.
+    pub(super) keeps_oldest_file: bool,
+}
+
+fn measure_free_bytes(path: &Path) -> io::Result<u64> {
+    let file_system = rustix::fs::statvfs(path)?;
+    Ok(file_system.f_bavail.saturating_mul(file_system.f_frsize))
 }
 
 impl CheckpointFiles {
     pub(super) fn new(log_path: PathBuf) -> Self {
-        Self { log_path, open_file: None, earlier_bytes: 0 }
+        Self { log_path, open_file: None, earlier_bytes: 0, keeps_oldest_file: false }
     }
 
     fn get_path(&self, number: u64) -> PathBuf {
@@ -50,9 +57,13 @@ impl CheckpointFiles {
         self.list_numbers()?.into_iter().map(|number| File::open(self.get_path(number))).collect()
     }
 
-    /// Deletes all files but the newest `kept_count`.
-    pub(super) fn delete_files(&self, kept_count: usize) -> io::Result<()> {
-        self.list_numbers()?.into_iter().rev().skip(kept_count).try_for_each(|number| self.delete_file(number))
+    /// Deletes the files before the newest, except the oldest `kept_count`. The oldest, which is complete, goes last.
+    fn delete_earlier_files(&mut self, kept_count: usize) -> io::Result<()> {
+        let mut numbers = self.list_numbers()?;
+        numbers.pop();
+        numbers.drain(kept_count.min(numbers.len())..).rev().try_for_each(|number| self.delete_file(number))?;
+        self.earlier_bytes = self.measure_files(&numbers)?;
+        Ok(())
     }
 
     fn delete_file(&self, number: u64) -> io::Result<()> {
@@ -66,46 +77,56 @@ impl CheckpointFiles {
         steps.try_for_each(|step| file.set_len(step * TRUNCATION_STEP_BYTES).and_then(|()| file.sync_data()))
     }
 
-    fn measure_file(&self, number: u64) -> u64 {
-        self.get_path(number).metadata().map_or(0, |metadata| metadata.len())
+    fn measure_files(&self, numbers: &[u64]) -> io::Result<u64> {
+        numbers.iter().map(|number| Ok(self.get_path(*number).metadata()?.len())).sum()
     }
 
     /// Creates the next file, or opens the newest if that is empty.
     fn create_file(&mut self) -> io::Result<(File, PathBuf)> {
         let mut numbers = self.list_numbers()?;
-        let number = numbers.pop_if(|last| self.measure_file(*last) == 0);
+        let number = numbers.pop_if(|last| self.measure_files(&[*last]).is_ok_and(|byte_count| byte_count == 0));
         let path = self.get_path(number.unwrap_or(numbers.last().map_or(1, |last| last + 1)));
         let file = OpenOptions::new().create(true).append(true).open(&path)?;
         sync_parent_directory(&path)?;
         while numbers.len() >= MAX_FILE_COUNT {
             self.delete_file(numbers.remove(1))?;
         }
-        self.earlier_bytes = numbers.into_iter().map(|number| self.measure_file(number)).sum();
+        self.earlier_bytes = self.measure_files(&numbers)?;
         Ok((file, path))
     }
 
-    /// Returns whether the free space after `added_bytes` is at least the size of all files, and the log's reserve.
+    /// Returns the free space beyond the log's reserve, or `None` if even that is not free.
+    fn measure_spare_bytes(&self, path: &Path) -> io::Result<Option<u64>> {
+        Ok(measure_free_bytes(path)?
+            .checked_sub(MIN_FREE_BYTES + 2 * self.log_path.metadata().map_or(0, |log| log.len())))
+    }
+
+    /// Returns whether the file at `path` may grow by `added_bytes`. The log's reserve must remain free, and once the
+    /// earlier files are deleted, also the size of this one.
     fn has_free_space(&self, path: &Path, added_bytes: u64) -> io::Result<bool> {
-        let (file_bytes, file_system) = (self.earlier_bytes + path.metadata()?.len(), rustix::fs::statvfs(path)?);
-        let reserved_bytes = MIN_FREE_BYTES + 2 * self.log_path.metadata().map_or(0, |metadata| metadata.len());
-        let free_bytes = file_system.f_bavail.saturating_mul(file_system.f_frsize);
-        Ok(free_bytes >= added_bytes + reserved_bytes.max(file_bytes + added_bytes))
+        Ok(self.measure_spare_bytes(path)? >= Some(added_bytes)
+            && measure_free_bytes(path)? + self.earlier_bytes >= path.metadata()?.len() + 2 * added_bytes)
     }
 
-    fn delete_earlier_files(&mut self) -> io::Result<()> {
-        self.delete_files(1).map(|()| self.earlier_bytes = 0)
-    }
-
-    /// Fails if the file at `path` must not grow by `added_bytes`, or if another program has deleted it. The earlier
-    /// files give way to it and to the log, unless they are too small to matter.
+    /// Fails if the file at `path` must not grow by `added_bytes`, or if another program has deleted it.
+    ///
+    /// The unfinished earlier files give way to it. The oldest gives way only to the log, unless it is too small to matter.
     fn reserve_space(&mut self, path: &Path, added_bytes: u64) -> io::Result<()> {
-        if self.earlier_bytes > MIN_FREE_BYTES && !self.has_free_space(path, added_bytes)? {
-            self.delete_earlier_files()?;
+        if self.has_free_space(path, added_bytes)? {
+            return Ok(());
         }
-        let has_space = self.has_free_space(path, added_bytes)?;
-        has_space
-            .then_some(())
-            .ok_or_else(|| io::Error::new(ErrorKind::StorageFull, "the free space is kept for the log"))
+        if self.earlier_bytes > MIN_FREE_BYTES {
+            self.delete_earlier_files(1)?;
+            if self.has_free_space(path, added_bytes)? {
+                return Ok(());
+            }
+            // The file cannot be finished, and has taken more than half of the space together with the oldest.
+            OpenOptions::new().write(true).open(path)?.set_len(0)?;
+            if self.measure_spare_bytes(path)?.is_none() {
+                self.delete_earlier_files(0)?;
+            }
+        }
+        Err(io::Error::new(ErrorKind::StorageFull, "the free space is kept for the log"))
     }
 
     /// Makes `write` durable. After an error, only a write that starts a file can succeed.
@@ -121,7 +142,7 @@ impl CheckpointFiles {
         // Only the next start reads the file.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         if write.completes_file {
-            self.delete_earlier_files()?;
+            self.delete_earlier_files(self.keeps_oldest_file.into())?;
         }
         self.open_file = Some((file, path));
         Ok(())

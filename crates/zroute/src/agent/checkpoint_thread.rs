@@ -1,6 +1,7 @@
 //! Reads the checkpoint of other servers' rows at the start, and writes it on a thread for which nothing waits.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
@@ -10,23 +11,36 @@ use zroute_proto::checkpoint::{CheckpointWrite, read_frames_ahead};
 
 use super::Agent;
 use super::checkpoint_files::CheckpointFiles;
+use super::data_directory::retry_once;
 use super::log_thread::wait_during_stall;
 
+/// Repeats a failed read, which has not moved the file's offset.
+struct RetryingReader(File);
+
+impl Read for RetryingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        retry_once(|| self.0.read(buffer))
+    }
+}
+
 /// Passes the checkpoint to `node`, if that needs it. Other threads decode it meanwhile.
-pub(super) fn start_checkpoint(node: &mut Node, files: &CheckpointFiles, is_original_disk: bool) {
-    let result = if node.needs_checkpoint() { files.open_files() } else { Ok(Vec::new()) };
-    let opened = result.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).unwrap_or_default();
+///
+/// After an error `node` must not run: it would deny rows of which the files may have the last copy, and replace those.
+pub(super) fn start_checkpoint(node: &mut Node, files: &mut CheckpointFiles, is_original_disk: bool) -> io::Result<()> {
+    let opened = if node.needs_checkpoint() { retry_once(|| files.open_files())? } else { Vec::new() };
     let (start_time, file_count) = (Instant::now(), opened.len());
-    let replay = || read_frames_ahead(opened.into_iter(), |frames| node.start_checkpoint(frames, is_original_disk));
-    catch_unwind(AssertUnwindSafe(replay)).unwrap_or_else(|panic| {
-        // The files' content would end every later start too.
-        let _ = files.delete_files(0);
-        resume_unwind(panic)
-    });
+    read_frames_ahead(opened.into_iter().map(RetryingReader), |frames| {
+        node.start_checkpoint(frames, is_original_disk)
+    })?;
+    files.keeps_oldest_file = node.needs_checkpoint();
+    if files.keeps_oldest_file {
+        tracing::warn!("the table cannot hold all of the checkpoint, so its oldest file is kept for the next start");
+    }
     if file_count > 0 {
         let (row_count, duration_ms) = (node.table().get_total_row_count(), start_time.elapsed().as_millis() as u64);
         tracing::info!(row_count, duration_ms, "read the checkpoint");
     }
+    Ok(())
 }
 
 /// Runs until the protocol thread has ended and its last write is done. While `stall_path` exists, writes wait.

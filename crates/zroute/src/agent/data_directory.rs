@@ -96,7 +96,8 @@ impl DataDirectory {
                         None => return Err(error),
                     }
                     // The log names the node too, so a full disk need not prevent the start.
-                    let is_replaced = directory.save_state(IDENTITY_FILE, &own_identity).is_ok();
+                    let is_replaced =
+                        is_file_damaged(&error) && directory.save_state(IDENTITY_FILE, &own_identity).is_ok();
                     tracing::warn!(error = ?format!("{error:#}"), is_replaced, "ignoring an unreadable state file");
                 }
                 Ok(None) => {
@@ -136,7 +137,7 @@ impl DataDirectory {
     fn load_state_file<T: DeserializeOwned>(&self, file_name: &str) -> anyhow::Result<Option<StateFile<T>>> {
         let load = || {
             let path = self.get_file_path(file_name);
-            let result = read_if_present(&path).or_else(|_| read_if_present(&path));
+            let result = retry_once(|| read_if_present(&path));
             let Some(bytes) =
                 result.context("the file may be intact: start again, or move it away to lose its content")?
             else {
@@ -303,6 +304,11 @@ fn sync_ancestors(path: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Repeats an `operation` that has failed, since one failed read or open is no evidence about a file.
+pub(super) fn retry_once<T>(mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    operation().or_else(|_| operation())
 }
 
 fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {

@@ -52,8 +52,12 @@ pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node
     let history = OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms());
     // A transaction reaches the log before the history, so a kill can separate them.
     history.restore_last_records(|stored_version| {
-        let log = File::open(directory.get_file_path(LOG_FILE)).ok()?;
-        let derived = node.derive_own_records(log, stored_version, disk_bytes / 2)?;
+        let derive_records = || {
+            let log = File::open(directory.get_file_path(LOG_FILE)).ok()?;
+            node.derive_own_records(log, stored_version, disk_bytes / 2)
+        };
+        // The start replaces the log, so one failed read would leave a gap for good.
+        let derived = derive_records().or_else(derive_records)?;
         Some((RowState { version: derived.start.0, digest: derived.start.1 }, derived.records))
     });
     history

@@ -118,8 +118,14 @@ impl PreparedAgent {
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let is_original_disk = contacts.as_ref().is_some_and(|contacts| !contacts.is_copy);
         let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
-        let checkpoint_files = CheckpointFiles::new(directory.get_file_path(LOG_FILE));
-        start_checkpoint(&mut node, &checkpoint_files, is_original_disk);
+        let mut checkpoint_files = CheckpointFiles::new(directory.get_file_path(LOG_FILE));
+        start_checkpoint(&mut node, &mut checkpoint_files, is_original_disk).with_context(|| {
+            format!(
+                "cannot read the checkpoint {:?}, which may be intact: start again, or move its files away to fetch the \
+                 other servers' rows from peers",
+                directory.get_file_path("checkpoint.*")
+            )
+        })?;
         let own_history = start_history(settings, &directory, &mut node);
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();

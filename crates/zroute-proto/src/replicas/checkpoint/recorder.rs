@@ -295,7 +295,7 @@ fn compute_expiry_ms(env: &Environment, dead_time: Duration) -> u64 {
 impl ReplicaStore {
     /// Returns whether the table lacks replicas that the checkpoint may have.
     pub(crate) fn needs_checkpoint(&self) -> bool {
-        self.saved_state.previous_incarnation.is_none() || self.saved_state.has_lost_replicas
+        self.saved_state.needs_checkpoint
     }
 
     /// Restores `frames`, and records changes from now on.

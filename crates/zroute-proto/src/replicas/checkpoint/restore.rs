@@ -1,7 +1,5 @@
 //! The replay of a checkpoint into detached replicas. A record that does not apply is skipped, like a lost message.
 
-use std::collections::hash_map::Entry;
-
 use zroute_table::MAX_OWNERS;
 
 use super::detached::{DETACHED_STATE, DetachedReplica};
@@ -28,6 +26,7 @@ impl ReplicaStore {
     ) -> Option<ShutdownRecord> {
         let member_ids: HashSet<NodeId> = self.iter().map(|member| member.id).collect();
         let (mut pages, mut shutdown) = (Vec::new(), None);
+        self.saved_state.needs_checkpoint = false;
         for Frame { author, records } in frames {
             shutdown = None;
             if author != Some(get_author(env)) {
@@ -75,7 +74,14 @@ impl ReplicaStore {
         let budget = self.get_storage_budget(env, env.own_index);
         let budget = StorageBudget { owner: Usage::default(), member_count: MAX_OWNERS, ..budget };
         budget.find_excess(Role::Receiver, added).is_none().then_some(())?;
-        self.store.table.reserve(added.row_count, added.byte_count).ok()
+        let result = self.store.table.reserve(added.row_count, added.byte_count);
+        self.check_allocation(result)
+    }
+
+    /// After a failed allocation in the table, the checkpoint still has rows that the table lacks.
+    fn check_allocation<T, E>(&mut self, result: Result<T, E>) -> Option<T> {
+        self.saved_state.needs_checkpoint |= result.is_err();
+        result.ok()
     }
 
     fn restore_transaction(&mut self, env: &Environment, owner: NodeId, dots: DotRange, changes: &[u8]) -> Option<()> {
@@ -119,15 +125,18 @@ impl ReplicaStore {
 
     fn get_or_add_detached(&mut self, page: &RowPage) -> Option<&mut DetachedReplica> {
         let (owner, table) = (page.snapshot.owner, &mut self.store.table);
-        if let Entry::Vacant(entry) = self.detached.by_owner.entry(owner) {
-            let region = table.add_region(&page.region).ok()?;
-            let index = table.add_owner(&page.node, region).ok()?;
+        if !self.detached.by_owner.contains_key(&owner) {
+            let result =
+                table.add_region(&page.region).and_then(|region| Ok((region, table.add_owner(&page.node, region)?)));
+            let (region, index) = self.check_allocation(result)?;
+            let table = &mut self.store.table;
             table.set_owner_confirmed(index, false);
             // The member's state later takes the same space.
             let mut state = DETACHED_STATE.to_vec();
             state.resize(PADDED_OWNER_BYTES, 0);
             let _ = table.set_owner_state(index, &state);
-            entry.insert(DetachedReplica { replica: Replica::new(owner, index), region, expires_at_ms: 0 });
+            let detached = DetachedReplica { replica: Replica::new(owner, index), region, expires_at_ms: 0 };
+            self.detached.by_owner.insert(owner, detached);
         }
         self.detached.by_owner.get_mut(&owner)
     }

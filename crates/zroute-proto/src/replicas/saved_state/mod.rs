@@ -72,6 +72,8 @@ pub(crate) struct NodeState {
     pub writers: TableWriters,
     /// See [`Config::cluster_id`](crate::Config::cluster_id). Earlier releases had none.
     pub cluster_id: Option<u32>,
+    /// See [`SavedState::needs_checkpoint`]. In a state of 0.4.0 it is the padding, and so false.
+    pub needs_checkpoint: bool,
 }
 
 /// One member, without its replica.
@@ -126,8 +128,8 @@ pub(crate) struct SavedState {
     boot_id: u64,
     /// The process whose table this one has resumed. It has ended, since only one process writes a table.
     pub previous_incarnation: Option<u64>,
-    /// That table has had replicas which this process could not continue.
-    pub has_lost_replicas: bool,
+    /// The table lacks replicas that the checkpoint may have: it is new, has lost some, or no start has restored all.
+    pub needs_checkpoint: bool,
     /// Owners whose [`SavedOwner`] or backup may have changed since the last save.
     changed_owners: Vec<OwnerIndex>,
     /// A journal is empty because the table had no space for it.
@@ -147,7 +149,7 @@ impl SavedState {
             start_time,
             boot_id,
             previous_incarnation: None,
-            has_lost_replicas: false,
+            needs_checkpoint: true,
             changed_owners: Vec::new(),
             has_unsaved_replica: false,
             pending_write_versions: Vec::new(),
@@ -213,6 +215,7 @@ impl ReplicaStore {
                 has_all_own_rows,
                 writers: saved.writers.clone(),
                 cluster_id: Some(env.config.cluster_id),
+                needs_checkpoint: saved.needs_checkpoint,
             };
             // Only a table's first state can fail to fit.
             let _ = table.set_table_state(&encode_padded_state(&state, PADDED_NODE_BYTES));

@@ -205,6 +205,7 @@ impl ReplicaStore {
         replay: Replay,
     ) -> Result<Vec<RestoredMember>, StartError> {
         self.saved_state.previous_incarnation = Some(state.incarnation);
+        self.saved_state.needs_checkpoint = state.needs_checkpoint;
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.saved_state.writers = state.writers.clone();
         if is_table_outdated(&self.store.table, &state, &replay) {
@@ -279,7 +280,7 @@ impl ReplicaStore {
         let table = &mut self.store.table;
         let Some((replica, state, base)) = restored else {
             let is_detached = table.get_owner_state(index).starts_with(DETACHED_STATE);
-            self.saved_state.has_lost_replicas |= is_detached || table.get_row_count(index) > 0;
+            self.saved_state.needs_checkpoint |= is_detached || table.get_row_count(index) > 0;
             if table.get_row_count(index) > 0 && !is_detached {
                 table.expire_freshness();
             }

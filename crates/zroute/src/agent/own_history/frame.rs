@@ -1,11 +1,14 @@
 //! The unit in which this node's own history is stored: a length, a checksum and a [`Frame`].
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::agent::data_directory::retry_once;
 
 /// The seed of the checksum, so that the frames of another format count as damaged.
 const FORMAT_VERSION: u64 = 1;
@@ -39,7 +42,7 @@ impl Frame {
     }
 }
 
-/// Iterates over the frames of a file, up to the first that is damaged or cannot be read.
+/// Iterates over the frames of a file, up to the first that is damaged. An error says nothing about the file's content.
 pub(super) struct FrameReader<'a> {
     file: &'a File,
     file_length: u64,
@@ -54,28 +57,40 @@ impl<'a> FrameReader<'a> {
         Self { file, file_length, offset: 0, buffer: Bytes::new() }
     }
 
-    fn peek_bytes(&mut self, length: usize) -> Option<&[u8]> {
+    /// Returns `None` if the file ends before.
+    fn peek_bytes(&mut self, length: usize) -> io::Result<Option<&[u8]>> {
         let remaining_length = (self.file_length - self.offset) as usize;
         if self.buffer.len() < length && length <= remaining_length {
             let mut buffer = vec![0; length.max(READ_BYTES).min(remaining_length)];
-            self.file.read_exact_at(&mut buffer, self.offset).ok()?;
+            retry_once(|| self.file.read_exact_at(&mut buffer, self.offset))?;
             self.buffer = buffer.into();
         }
-        self.buffer.get(..length)
+        Ok(self.buffer.get(..length))
+    }
+
+    fn read_frame(&mut self) -> io::Result<Option<Frame>> {
+        let Some(mut prefix) = self.peek_bytes(PREFIX_BYTES)? else { return Ok(None) };
+        let (length, checksum) = (PREFIX_BYTES + prefix.get_u32_le() as usize, prefix.get_u64_le());
+        let content = self.peek_bytes(length)?.map(|bytes| &bytes[PREFIX_BYTES..]);
+        let intact_content = content.filter(|content| xxh3_64_with_seed(content, FORMAT_VERSION) == checksum);
+        let frame = intact_content.and_then(|content| postcard::from_bytes(content).ok());
+        if frame.is_some() {
+            self.buffer.advance(length);
+            self.offset += length as u64;
+        }
+        Ok(frame)
+    }
+
+    /// Reads up to the end of the intact frames, and returns the last.
+    pub(super) fn read_last_frame(&mut self) -> io::Result<Option<Frame>> {
+        self.try_fold(None, |_, frame| frame.map(Some))
     }
 }
 
 impl Iterator for FrameReader<'_> {
-    type Item = Frame;
+    type Item = io::Result<Frame>;
 
-    fn next(&mut self) -> Option<Frame> {
-        let (length, checksum) = self.peek_bytes(PREFIX_BYTES)?.split_first_chunk()?;
-        let (length, checksum) = (u32::from_le_bytes(*length) as usize, u64::from_le_bytes(checksum.try_into().ok()?));
-        let content = &self.peek_bytes(PREFIX_BYTES + length)?[PREFIX_BYTES..];
-        (xxh3_64_with_seed(content, FORMAT_VERSION) == checksum).then_some(())?;
-        let frame = postcard::from_bytes(content).ok()?;
-        bytes::Buf::advance(&mut self.buffer, PREFIX_BYTES + length);
-        self.offset += (PREFIX_BYTES + length) as u64;
-        Some(frame)
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_frame().transpose()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use self::frame::FrameReader;
 pub(crate) use self::frame::{Frame, RowState};
 use super::DataDirectory;
+use super::data_directory::retry_once;
 
 const FILE_NAMES: [&str; 2] = ["history.old", "history.log"];
 /// A write's reply waits this long for its history, so that a kill after the reply leaves no gap.
@@ -60,13 +61,21 @@ impl State {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum FileState {
-    /// The current file may have a torn tail.
-    #[default]
-    Unchecked,
-    Writable,
-    Failing,
+#[derive(Default)]
+struct FileState {
+    /// Each file that exists is open, and the current one has no torn tail. Nothing is written before.
+    is_checked: bool,
+    is_failing: bool,
+}
+
+/// Returns `None` only if the file does not exist.
+fn open_segment(path: &Path) -> io::Result<Segment> {
+    retry_once(|| match File::options().read(true).write(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => {
+            result.and_then(|file| Ok((file.metadata()?.len(), file))).map(|(length, file)| Some((file.into(), length)))
+        }
+    })
 }
 
 /// Unlocks `state`, and sends the replies that need not wait any longer.
@@ -101,7 +110,9 @@ pub(crate) struct FrameSnapshot {
 impl FrameSnapshot {
     /// Reads the frames, oldest first, each with whether changes are missing before it. The last has the current state.
     pub(crate) fn iter_frames(&self) -> impl Iterator<Item = (Frame, bool)> {
-        let stored = self.segments.iter().flatten().flat_map(|(file, length)| FrameReader::new(file, *length));
+        // Frames that cannot be read are a gap in this answer.
+        let stored = (self.segments.iter().flatten())
+            .flat_map(|(file, length)| FrameReader::new(file, *length).map_while(Result::ok));
         stored.chain(self.pending.iter().cloned()).scan(RowState::default(), |previous_end, frame| {
             let follows_gap = std::mem::replace(previous_end, frame.end) != frame.start;
             Some((frame, follows_gap))
@@ -110,15 +121,10 @@ impl FrameSnapshot {
 }
 
 impl OwnHistory {
-    /// `current` is the state of the rows at `time_ms`. A file that cannot be opened counts as lost.
+    /// `current` is the state of the rows at `time_ms`.
     pub(super) fn open(directory: &DataDirectory, max_bytes: usize, current: RowState, time_ms: u64) -> Self {
         let paths = FILE_NAMES.map(|name| directory.get_file_path(name));
-        let segments = paths.each_ref().map(|path| {
-            let file = File::options().read(true).write(true).open(path).ok()?;
-            let length = file.metadata().ok()?.len();
-            Some((Arc::new(file), length))
-        });
-        let state = Mutex::new(State { segments, current: (current, time_ms), ..State::default() });
+        let state = Mutex::new(State { current: (current, time_ms), ..State::default() });
         let (file_state, has_pending_frames) = Default::default();
         Self { paths, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames }
     }
@@ -126,16 +132,31 @@ impl OwnHistory {
     /// Adds the records that lead to the current rows. `derive_records` gets the version of the last intact frame, and
     /// returns the later records with the state before them. It must precede [`Self::push_records`].
     pub(super) fn restore_last_records(&self, derive_records: impl FnOnce(u64) -> Option<(RowState, Vec<u8>)>) {
-        let (segments, (end, time_ms)) = {
-            let state = self.lock_state();
-            (state.segments.clone(), state.current)
-        };
-        let last_frame =
-            segments.iter().flatten().rev().find_map(|(file, length)| FrameReader::new(file, *length).last());
+        // The history thread repeats this, and reports an error.
+        let Ok(last_frame) = self.open_segments().and_then(|()| self.read_last_frame()) else { return };
+        let (end, time_ms) = self.lock_state().current;
         if let Some((start, records)) = derive_records(last_frame.map_or(0, |frame| frame.end.version)) {
             self.lock_state().current.0 = start;
             self.push_records(records, end, time_ms);
         }
+    }
+
+    /// Opens the files that are not open.
+    fn open_segments(&self) -> io::Result<()> {
+        for (index, path) in self.paths.iter().enumerate().rev() {
+            if self.lock_state().segments[index].is_none() {
+                let segment = open_segment(path)?;
+                self.lock_state().segments[index] = segment;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_last_frame(&self) -> io::Result<Option<Frame>> {
+        let segments = self.lock_state().segments.clone();
+        let read_frame =
+            |(file, length): &(Arc<File>, u64)| FrameReader::new(file, *length).read_last_frame().transpose();
+        segments.iter().flatten().rev().find_map(read_frame).transpose()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -208,17 +229,15 @@ impl OwnHistory {
         let end_count = self.lock_state().get_pushed_count();
         loop {
             let mut file_state = self.file_state.lock().unwrap_or_else(PoisonError::into_inner);
-            if *file_state == FileState::Unchecked {
-                self.discard_torn_tail();
-                *file_state = FileState::Writable;
-            }
+            let check_result = if file_state.is_checked { Ok(()) } else { self.check_files() };
+            file_state.is_checked = check_result.is_ok();
             let state = self.lock_state();
             if state.removed_count >= end_count {
                 return Ok(());
             }
             let (frame, count) = (state.pending[0].clone(), state.removed_count + 1);
             drop(state);
-            let result = self.append_frame(&frame);
+            let result = check_result.and_then(|()| self.append_frame(&frame));
             let mut state = self.lock_state();
             state.is_behind = result.is_err() || (state.is_behind && state.pending.len() > 1);
             if let Ok(segment) = &result {
@@ -228,22 +247,25 @@ impl OwnHistory {
                 }
             }
             send_due_replies(state);
-            if let (Err(error), FileState::Writable) = (&result, *file_state) {
+            if let (Err(error), false) = (&result, file_state.is_failing) {
                 tracing::warn!(%error, "cannot write the history, so a restart would leave a gap in it");
             }
-            *file_state = if result.is_ok() { FileState::Writable } else { FileState::Failing };
+            file_state.is_failing = result.is_err();
             result?;
         }
     }
 
-    fn discard_torn_tail(&self) {
-        let Some((file, length)) = self.lock_state().segments[1].clone() else { return };
+    /// Opens the files, and discards a torn tail. An error changes no file.
+    fn check_files(&self) -> io::Result<()> {
+        self.open_segments()?;
+        let Some((file, length)) = self.lock_state().segments[1].clone() else { return Ok(()) };
         let mut reader = FrameReader::new(&file, length);
-        reader.by_ref().for_each(drop);
+        reader.read_last_frame()?;
         let length = reader.offset;
         // Otherwise frames after a damaged one could reappear after new ones.
-        let segment = file.set_len(length).ok().map(|()| (file, length));
-        let _closed_after_unlock = std::mem::replace(&mut self.lock_state().segments[1], segment);
+        file.set_len(length)?;
+        self.lock_state().segments[1] = Some((file, length));
+        Ok(())
     }
 
     /// Returns the current segment with `frame`.

@@ -37,8 +37,16 @@ pub fn migrate_saved_state(table: &mut Writer) -> Result<(), CapacityError> {
     table.clear_pending_writes();
     let LegacyNodeState { boot_id, incarnation, run_time, .. } = state;
     let (format_version, writers) = (FORMAT_VERSION, TableWriters::default());
-    let state =
-        NodeState { format_version, boot_id, incarnation, run_time, has_all_own_rows, writers, cluster_id: None };
+    let state = NodeState {
+        format_version,
+        boot_id,
+        incarnation,
+        run_time,
+        has_all_own_rows,
+        writers,
+        cluster_id: None,
+        needs_checkpoint: false,
+    };
     table.set_table_state(&encode_padded_state(&state, PADDED_NODE_BYTES))
 }
 
