@@ -10,10 +10,10 @@
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use zroute_table::MAX_ROWS;
+use zroute_table::{HOST_OVERHEAD_BYTES, MAX_ROWS};
 
 use crate::data::change::Change;
-use crate::limits::{MAX_ATOMIC_CHANGES, MAX_OWNER_BYTES, MAX_OWNER_ROWS};
+use crate::limits::{MAX_ATOMIC_CHANGES, MAX_LABEL_BYTES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_ROW_HOSTS};
 
 /// Bytes of the table that a row takes besides its id, app and metadata.
 const ROW_OVERHEAD_BYTES: usize = 70;
@@ -57,6 +57,49 @@ impl Add for Usage {
     }
 }
 
+/// What the budgets count for some rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Charge {
+    pub rows: Usage,
+    /// The sum of [`Change::estimate_host_bytes`]. It ignores that rows share hosts, since a rewrite can end that.
+    pub host_bytes: usize,
+}
+
+impl Charge {
+    /// Sums the upserts among `changes`.
+    pub(crate) fn sum_upserts<'a>(changes: impl Iterator<Item = Change<'a>>) -> Self {
+        let mut host_bytes = 0;
+        let rows = Usage::sum_upserts(changes.inspect(|change| host_bytes += change.estimate_host_bytes()));
+        Self { rows, host_bytes }
+    }
+
+    /// Returns the most that any rows of the size `rows` are charged. A host takes at least two of their bytes.
+    #[inline]
+    pub(crate) fn compute_upper_bound(rows: Usage) -> Self {
+        let host_count = rows.row_count.saturating_mul(MAX_ROW_HOSTS).min(rows.byte_count / 2);
+        let host_bytes = host_count.saturating_mul(MAX_LABEL_BYTES + HOST_OVERHEAD_BYTES);
+        Self { rows, host_bytes: host_bytes.saturating_add(rows.byte_count) }
+    }
+
+    pub(crate) fn saturating_sub(self, other: Self) -> Self {
+        Self {
+            rows: self.rows.saturating_sub(other.rows),
+            host_bytes: self.host_bytes.saturating_sub(other.host_bytes),
+        }
+    }
+
+    pub(crate) fn estimate_table_bytes(self) -> usize {
+        self.rows.estimate_table_bytes().saturating_add(self.host_bytes)
+    }
+}
+
+/// For rows without hosts.
+impl From<Usage> for Charge {
+    fn from(rows: Usage) -> Self {
+        Self { rows, host_bytes: 0 }
+    }
+}
+
 /// Who applies the limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -81,8 +124,10 @@ pub(crate) struct Excess {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StorageBudget {
     pub owner: Usage,
+    /// The owner's [`Charge::host_bytes`].
+    pub owner_host_bytes: usize,
     pub table_rows: usize,
-    /// The part of the table's file that is not free for reuse.
+    /// The part of the table's file that is not free for reuse, with the host index at its charge.
     pub live_bytes: usize,
     pub max_table_rows: usize,
     pub max_table_bytes: usize,
@@ -93,22 +138,29 @@ pub(crate) struct StorageBudget {
 
 impl StorageBudget {
     /// Counts the owner as it will be once its admitted changes are stored.
-    pub(crate) fn with_owner_usage(self, planned: Usage) -> Self {
-        Self { owner: planned, ..self.with_table_growth(planned.saturating_sub(self.owner)) }
+    pub(crate) fn with_owner_usage(self, planned: impl Into<Charge>) -> Self {
+        let planned = planned.into();
+        let growth = planned.saturating_sub(self.get_owner_charge());
+        Self { owner: planned.rows, owner_host_bytes: planned.host_bytes, ..self.with_table_growth(growth) }
     }
 
-    pub(crate) fn with_table_growth(self, pending: Usage) -> Self {
+    fn get_owner_charge(&self) -> Charge {
+        Charge { rows: self.owner, host_bytes: self.owner_host_bytes }
+    }
+
+    pub(crate) fn with_table_growth(self, pending: impl Into<Charge>) -> Self {
+        let pending = pending.into();
         Self {
-            table_rows: self.table_rows.saturating_add(pending.row_count),
+            table_rows: self.table_rows.saturating_add(pending.rows.row_count),
             live_bytes: self.live_bytes.saturating_add(pending.estimate_table_bytes()),
             ..self
         }
     }
 
     /// Counts each of `other_owners` as if it used at least its fair share of the file system.
-    pub(crate) fn with_full_shares(self, other_owners: impl Iterator<Item = Usage>) -> Self {
+    pub(crate) fn with_full_shares(self, other_owners: impl Iterator<Item = impl Into<Charge>>) -> Self {
         let (_, byte_share) = self.divide_capacity(usize::MAX, self.get_row_capacity());
-        let used_bytes = other_owners.map(|usage| usage.estimate_table_bytes().min(byte_share)).sum();
+        let used_bytes = other_owners.map(|charge| charge.into().estimate_table_bytes().min(byte_share)).sum();
         let byte_count = (byte_share * (self.member_count - 1)).saturating_sub(used_bytes);
         self.with_table_growth(Usage { row_count: 0, byte_count })
     }
@@ -139,8 +191,10 @@ impl StorageBudget {
 
     /// Returns the limit that the owner would exceed if it grew by `added`.
     #[inline]
-    pub(crate) fn find_excess(&self, role: Role, added: Usage) -> Option<Excess> {
-        let grown = self.with_owner_usage(self.owner + added);
+    pub(crate) fn find_excess(&self, role: Role, added: impl Into<Charge>) -> Option<Excess> {
+        let Charge { rows: added, host_bytes: added_host_bytes } = added.into();
+        let host_bytes = self.owner_host_bytes.saturating_add(added_host_bytes);
+        let grown = self.with_owner_usage(Charge { rows: self.owner + added, host_bytes });
         // The percentages of the configured limits and of the capacity's parts. A receiver may count other members, and lay
         // out its table differently.
         let (limit_percent, capacity_percent) = match role {
@@ -153,21 +207,23 @@ impl StorageBudget {
         // What the configured limits count, and the limits that divide the capacity.
         let ((row_count, byte_count), (max_rows, max_bytes)) = match role {
             Role::Owner => ((grown.table_rows, grown.live_bytes), (self.max_table_rows, self.max_table_bytes)),
-            _ => ((grown.owner.row_count, grown.owner.estimate_table_bytes()), (usize::MAX, usize::MAX)),
+            _ => ((grown.owner.row_count, grown.get_owner_charge().estimate_table_bytes()), (usize::MAX, usize::MAX)),
         };
         let divide_rows = || self.divide_capacity(max_rows, MAX_ROWS);
         let divide_bytes = || self.divide_capacity(max_bytes, self.get_row_capacity());
         let (open_rows, open_bytes) = (divide_rows().0, divide_bytes().0);
-        let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0);
+        let (adds_rows, adds_bytes) = (added.row_count > 0, added.byte_count > 0 || added_host_bytes > 0);
         let exceeds_row_share = || adds_rows && grown.owner.row_count > add_margin(divide_rows().1);
-        let exceeds_byte_share = || adds_bytes && grown.owner.estimate_table_bytes() > add_margin(divide_bytes().1);
+        let exceeds_byte_share =
+            || adds_bytes && grown.get_owner_charge().estimate_table_bytes() > add_margin(divide_bytes().1);
         // Each received transaction is checked, so a share is computed only if a total is above its limit.
         let check = |budget, total, limit| (total > limit).then_some(Excess { budget, total, limit });
         let limits_rows = |_: &Excess| if role == Role::Owner { exceeds_row_share() } else { adds_rows };
         let limits_bytes = |_: &Excess| if role == Role::Owner { exceeds_byte_share() } else { adds_bytes };
         (check("owner rows", grown.owner.row_count, scale_limit(MAX_OWNER_ROWS)).filter(|_| adds_rows))
             .or_else(|| {
-                check("owner bytes", grown.owner.byte_count, scale_limit(MAX_OWNER_BYTES)).filter(|_| adds_bytes)
+                check("owner bytes", grown.owner.byte_count, scale_limit(MAX_OWNER_BYTES))
+                    .filter(|_| added.byte_count > 0)
             })
             .or_else(|| check("table rows", row_count, scale_limit(self.max_table_rows)).filter(limits_rows))
             .or_else(|| check("table bytes", byte_count, scale_limit(self.max_table_bytes)).filter(limits_bytes))
@@ -185,6 +241,7 @@ mod tests {
     const MEMBER_COUNT: usize = 13;
     const EMPTY: StorageBudget = StorageBudget {
         owner: Usage { row_count: 0, byte_count: 0 },
+        owner_host_bytes: 0,
         table_rows: 0,
         live_bytes: 0,
         max_table_rows: 13_000,
@@ -254,6 +311,19 @@ mod tests {
         let budget = table.with_full_shares([create_rows(1, 200 << 20), create_rows(1, 10 << 20)].into_iter());
         assert_eq!(find_budget(budget, Role::StoppingOwner, create_rows(1, 29 << 20)), None);
         assert_eq!(find_budget(budget, Role::StoppingOwner, create_rows(1, 31 << 20)), Some("table space"));
+    }
+
+    /// K1011.
+    #[test]
+    fn hosts_count_against_the_file_system_and_the_fair_share() {
+        let (budget, rows) = (StorageBudget { capacity_bytes: 256 << 20, ..EMPTY }, create_rows(1000, 500));
+        let find_budget = |budget: StorageBudget, role, added: Charge| Some(budget.find_excess(role, added)?.budget);
+        assert_eq!(find_budget(budget, Role::Owner, Charge { rows, host_bytes: 150 << 20 }), None);
+        assert_eq!(find_budget(budget, Role::Owner, Charge { rows, host_bytes: 160 << 20 }), Some("table space"));
+        assert_eq!(find_budget(budget, Role::Receiver, Charge { rows, host_bytes: 200 << 20 }), Some("table space"));
+        let full = budget.with_owner_usage(Charge { rows, host_bytes: 160 << 20 });
+        assert_eq!(find_budget(full, Role::Owner, Charge { host_bytes: 1, ..Charge::default() }), Some("table space"));
+        assert_eq!(find_budget(full, Role::Owner, Charge::default()), None);
     }
 
     #[test]

@@ -60,6 +60,7 @@ mod visibility;
 mod writer;
 
 pub use error::{CapacityError, LookupError, OpenError};
+pub use layout::hosts::{HOST_OVERHEAD_BYTES, estimate_host_index_bytes};
 pub use layout::{ID_RANK_COUNT, boot_clock::read_boot_clock, compute_id_rank};
 pub use metadata::MetadataParts;
 pub use reader::{

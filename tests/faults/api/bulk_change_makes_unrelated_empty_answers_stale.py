@@ -8,7 +8,7 @@ Got: 503 `stale`, although no owner is masked. The gap list overflows at 4,096 p
 --control spreads the same rows over 600 apps, which are at most 3,600 pairs.
 """
 
-# case: open U25
+# case: fixed U25
 
 import json
 import time

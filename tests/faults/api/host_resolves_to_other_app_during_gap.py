@@ -14,7 +14,9 @@ instance of `landing`, and answers those for shop.example.com with 400.
 --control starts the next instance in a transaction of its own, before the large one.
 """
 
-# case: open K1021
+# case: fixed K1021
+# case: fixed K1021 -- --slices
+# case: fixed K1021 -- --loss
 
 import collections
 import http.client

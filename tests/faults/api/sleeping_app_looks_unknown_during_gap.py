@@ -10,7 +10,7 @@ empty, and a proxy fails the request instead of waking the app.
 --control writes the next instance in a transaction of its own, before the large one.
 """
 
-# case: open K1022
+# case: fixed K1022
 
 import threading
 import time

@@ -7,7 +7,7 @@ Expected: the answer for that host differs from the fresh answer for a host that
 --control asks without stale=true.
 """
 
-# case: open K1024
+# case: fixed K1024
 
 from followers import Follower
 from harness import API_PORT, IS_CONTROL, Fleet, make_upsert, report_result, run_nft, wait_until

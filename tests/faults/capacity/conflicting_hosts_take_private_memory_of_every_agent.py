@@ -10,7 +10,7 @@ Got: over 800 MiB. At the row limit it would be 7 GiB for each pair of owners.
 --control gives the second owner other hosts. The script needs 3 cores and 4 GiB.
 """
 
-# case: open K1012
+# case: fixed K1012
 
 import time
 

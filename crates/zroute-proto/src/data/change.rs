@@ -175,6 +175,12 @@ impl<'a> Change<'a> {
             + self.content.map_or(0, |content| content.app.len() + content.metadata.len() + content.health.len())
     }
 
+    /// Returns what the row's hosts are charged for their entries in the table's host index.
+    #[inline]
+    pub(crate) fn estimate_host_bytes(&self) -> usize {
+        self.content.map_or(0, |content| zroute_table::estimate_host_index_bytes(content.app, content.metadata))
+    }
+
     /// Hashes the id and the content, so that the result does not depend on how they were encoded.
     pub(crate) fn hash_content(&self) -> u64 {
         let id_hash = xxh3_64(self.id.as_bytes());

@@ -278,7 +278,8 @@ impl Replica {
         }
         ended.iter().for_each(|(dot, id)| self.drop_entry(store, id, *dot));
         self.history.record_dots(&snapshot.seen);
-        if self.history.changes.has_new_standings || self.history.get_lineage().is_forked() {
+        let changes = self.history.changes;
+        if !changes.awaits_standing_pass && (changes.has_new_standings || self.history.get_lineage().is_forked()) {
             self.update_standings(store);
         }
     }

@@ -3,7 +3,7 @@
 use zroute_table::{Row, Standing};
 
 use super::change::Change;
-use super::replica::{Entry, Replica};
+use super::replica::{Entry, PREFETCH_BATCH_ENTRIES, Replica};
 use super::siblings::choose_shown_entry;
 use super::store::Store;
 use crate::identity::dots::Dot;
@@ -16,27 +16,59 @@ pub(crate) fn compute_standing(history: &History, row: &Row<'_>) -> Standing {
     change.get_standing(history.get_standing(row.id, dot, change.get_write_dot(dot)))
 }
 
+struct StandingChange {
+    id: Box<str>,
+    standing: Standing,
+    is_route: bool,
+}
+
+impl From<Row<'_>> for StandingChange {
+    fn from(row: Row<'_>) -> Self {
+        Self { id: row.id.into(), standing: row.standing, is_route: row.is_indexed() }
+    }
+}
+
 impl Replica {
     /// Gives every row its standing, without a commit. Rows that would be routed again stay as they are if the table
     /// has no space for that, and `has_new_standings` then stays set.
     pub(crate) fn update_standings(&mut self, store: &mut Store) {
-        let (mut changes, mut route_count) = (Vec::new(), 0);
-        for row in store.iter_rows(self.index, |_| true).filter(|row| !self.siblings.contains(row.id)) {
-            let standing = compute_standing(&self.history, &row);
-            if standing != row.standing {
-                let is_route = Row { standing, ..row }.is_indexed();
-                route_count += usize::from(is_route);
-                changes.push((row.id.to_owned(), standing, is_route));
-            }
-        }
-        let has_space = route_count == 0 || store.try_reserve(self.index, route_count, 0);
-        self.history.changes.has_new_standings = !has_space;
-        for (id, standing, _) in changes.iter().filter(|(.., is_route)| has_space || !is_route) {
-            store.set_standing(self.index, id, *standing);
-        }
+        let changes = Vec::from_iter(self.iter_new_standings(store).map(StandingChange::from));
+        self.history.changes.has_new_standings = !self.set_standings(store, &changes);
+        self.history.changes.awaits_standing_pass = false;
         for id in Vec::from_iter(self.siblings.iter_keys().map(|(id, _)| id.clone())) {
             self.update_key(store, &id, |_| {});
         }
+    }
+
+    /// Does the part of [`Self::update_standings`] that concerns the rows `ids`, unless they have siblings.
+    pub(crate) fn update_standings_of(&self, store: &mut Store, ids: &[Box<str>]) {
+        let (table, mut changes) = (store.get_table(self.index), Vec::new());
+        for batch in ids.chunks(PREFETCH_BATCH_ENTRIES) {
+            table.prefetch_rows(batch.iter().map(|id| (self.index, &**id)));
+            let rows = batch.iter().filter_map(|id| self.find_new_standing(table.get_row(self.index, id)?));
+            changes.extend(rows.map(StandingChange::from));
+        }
+        self.set_standings(store, &changes);
+    }
+
+    /// Yields the rows without siblings whose standing is outdated, each with the one that it must have.
+    pub(crate) fn iter_new_standings<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Row<'a>> {
+        store.iter_rows(self.index, |_| true).filter_map(|row| self.find_new_standing(row))
+    }
+
+    fn find_new_standing<'a>(&self, row: Row<'a>) -> Option<Row<'a>> {
+        let standing = compute_standing(&self.history, &row);
+        (standing != row.standing && !self.siblings.contains(row.id)).then_some(Row { standing, ..row })
+    }
+
+    /// Returns false if the table has no space for the changes that route a row, and then omits those.
+    fn set_standings(&self, store: &mut Store, changes: &[StandingChange]) -> bool {
+        let route_count = changes.iter().filter(|change| change.is_route).count();
+        let has_space = route_count == 0 || store.try_reserve(self.index, route_count, 0);
+        for change in changes.iter().filter(|change| has_space || !change.is_route) {
+            store.set_standing(self.index, &change.id, change.standing);
+        }
+        has_space
     }
 
     /// Returns the entry that the row of `id` shows, and its standing.

@@ -246,7 +246,7 @@ impl Store {
         reserve(table).or_else(|_| {
             table.commit();
             reserve(table).or_else(|_| {
-                while table.run_maintenance() {}
+                while table.reclaim_space() {}
                 reserve(table)
             })
         })

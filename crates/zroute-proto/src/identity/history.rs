@@ -85,6 +85,8 @@ struct Exceptions {
 pub(crate) struct HistoryChanges {
     /// Rows that no change has touched may have another standing.
     pub has_new_standings: bool,
+    /// The owner is hidden until a pass in slices has updated those standings, so a merge need not.
+    pub awaits_standing_pass: bool,
     /// The drain or a mute may have another value.
     pub has_new_settings: bool,
 }
@@ -176,7 +178,7 @@ impl History {
         let removal = self.get_removal().cloned();
         *self = Self { live_boot_id: self.live_boot_id, is_unlisted: self.is_unlisted, ..Self::default() };
         removal.inspect(|removal| self.join_removal(removal));
-        self.changes = HistoryChanges { has_new_standings: false, has_new_settings: true };
+        self.changes = HistoryChanges { has_new_settings: true, ..HistoryChanges::default() };
     }
 
     /// Returns the first version of `writer` that has not been seen.
@@ -605,7 +607,7 @@ impl History {
         let hidden_dots = Vec::from_iter(own.iter_hidden_dots());
         own.join(removal);
         if !own.iter_hidden_dots().eq(hidden_dots) {
-            self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true };
+            self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true, ..self.changes };
         }
     }
 

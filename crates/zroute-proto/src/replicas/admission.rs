@@ -11,7 +11,7 @@ use crate::environment::Environment;
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
 use crate::network::ConnectionId;
 use crate::rate_limiter::Rate;
-use crate::storage::{Excess, Role, StorageBudget, Usage};
+use crate::storage::{Charge, Excess, Role, StorageBudget, Usage};
 use crate::timers::Time;
 
 /// Live bytes that a receiver takes from one owner. It leaves a margin for replays, and for stops that overtake their rows.
@@ -109,11 +109,21 @@ impl ReplicaStore {
     }
 
     #[inline]
+    pub(crate) fn get_owner_charge(&self, index: OwnerIndex) -> Charge {
+        Charge {
+            rows: self.get_owner_usage(index),
+            host_bytes: self.store.get_table(index).get_owner_host_bytes(index),
+        }
+    }
+
+    #[inline]
     pub(crate) fn get_storage_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {
-        // A rewrite of the same size passes every budget, and can end the sharing of a row's text.
-        let shared_bytes = self.store.table.get_shared_bytes();
+        // A rewrite of the same size passes every budget, and can end the sharing of a row's text or hosts.
+        let shared_bytes = self.store.table.get_shared_bytes() + self.store.table.get_unused_host_bytes();
+        let Charge { rows: owner, host_bytes: owner_host_bytes } = self.get_owner_charge(index);
         let budget = StorageBudget {
-            owner: self.get_owner_usage(index),
+            owner,
+            owner_host_bytes,
             table_rows: self.store.table.get_total_row_count(),
             live_bytes: self.store.table.get_live_bytes() + shared_bytes,
             max_table_rows: env.config.max_table_rows,
@@ -127,13 +137,13 @@ impl ReplicaStore {
     /// Adds to this node's `budget` the bytes that other owners may still write on a full table.
     pub(crate) fn reserve_unused_shares(&self, env: &Environment, budget: StorageBudget) -> StorageBudget {
         let other_owners = self.iter().filter(|member| member.index != env.own_index);
-        budget.with_full_shares(other_owners.map(|member| self.get_owner_usage(member.index)))
+        budget.with_full_shares(other_owners.map(|member| self.get_owner_charge(member.index)))
     }
 
     /// Returns the limit of `budget` that a growth by `added` exceeds. The cached capacity saves a system call for each
     /// admitted transaction, but only a new measurement refuses one.
     #[inline]
-    pub(crate) fn find_current_excess(&self, budget: StorageBudget, role: Role, added: Usage) -> Option<Excess> {
+    pub(crate) fn find_current_excess(&self, budget: StorageBudget, role: Role, added: Charge) -> Option<Excess> {
         budget.find_excess(role, added)?;
         StorageBudget { capacity_bytes: self.store.table.measure_capacity(), ..budget }.find_excess(role, added)
     }
@@ -144,7 +154,7 @@ impl ReplicaStore {
         &self,
         env: &Environment,
         index: OwnerIndex,
-        added: Usage,
+        added: Charge,
     ) -> Option<&'static str> {
         self.find_current_excess(self.get_storage_budget(env, index), Role::Receiver, added).map(|excess| excess.budget)
     }

@@ -20,7 +20,7 @@ use crate::identity::dots::{DotRange, DotSet};
 use crate::identity::tombstones::Tombstones;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::state::Class;
-use crate::storage::Usage;
+use crate::storage::{Charge, Usage};
 use crate::timers::{Timer, millis};
 
 /// Memory that a staged transaction takes besides its changes.
@@ -284,9 +284,8 @@ impl ReplicaStore {
         if replica.get_seen().count_ranges() >= MAX_VERSION_RANGES - 1 {
             return Some("version gaps");
         }
-        if self
-            .find_storage_excess(env, index, Usage { row_count: change_count, byte_count: changes.count_bytes() })
-            .is_none()
+        let usage = Usage { row_count: change_count, byte_count: changes.count_bytes() };
+        if self.find_storage_excess(env, index, Charge::compute_upper_bound(usage)).is_none()
             && replica.count_extra_entries() + change_count <= MAX_REPLICA_TOMBSTONES
         {
             return None;
@@ -304,10 +303,13 @@ impl ReplicaStore {
         changes: &ChangeStream,
     ) -> Option<&'static str> {
         let replica = &self.members[index].replica;
-        let (mut added_rows, mut added_bytes, mut added_tombstones) = (0, 0, 0);
+        let (mut added_rows, mut added_bytes, mut added_tombstones, mut host_bytes) = (0, 0, 0, 0);
         changes.visit_slices(|slice| {
             for change in ChangeIter(slice) {
-                match (self.store.table.get_row(index, change.id), change.content) {
+                let row = self.store.table.get_row(index, change.id);
+                let previous_host_bytes = row.map_or(0, |row| Change::from(row).estimate_host_bytes());
+                host_bytes += change.estimate_host_bytes().saturating_sub(previous_host_bytes);
+                match (row, change.content) {
                     (None, None) => added_tombstones += 1,
                     (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),
                     // An upsert of a writer that has not seen the row adds a sibling.
@@ -326,7 +328,8 @@ impl ReplicaStore {
         if added_keys > 0 && replica.count_extra_entries() + added_keys > MAX_REPLICA_TOMBSTONES {
             return Some("tombstones");
         }
-        self.find_storage_excess(env, index, Usage { row_count: added_rows, byte_count: added_bytes })
+        let rows = Usage { row_count: added_rows, byte_count: added_bytes };
+        self.find_storage_excess(env, index, Charge { rows, host_bytes })
     }
 
     /// Applies the first changes of `encoded` under `dots`, which are among those of `header`, without a commit.

@@ -14,6 +14,9 @@ use crate::state::Liveness;
 use crate::timers::{NEVER, Time, Timer};
 use crate::wire::{LinkRecord, OwnerHead};
 
+/// A pass copies the hosts to the table's backlog. Those with this charge take about as long as one row.
+const HOST_BYTES_PER_ROW_OF_WORK: usize = 1024;
+
 impl ReplicaStore {
     /// Returns the index of a region in the table, which ranks last if it is new.
     pub(crate) fn add_region(&mut self, name: &str) -> Result<RegionIndex, CapacityError> {
@@ -81,7 +84,8 @@ impl ReplicaStore {
     pub(crate) fn admit_pass(&self, env: &mut Environment, index: OwnerIndex) -> Result<(), Time> {
         let backup_count =
             self.members[index].state_before_load.as_ref().map_or(0, |backup| backup.get_usage().row_count);
-        env.pass_budget.admit_pass(env.now, self.store.table.get_row_count(index) + backup_count)
+        let host_work = self.store.table.get_owner_host_bytes(index) / HOST_BYTES_PER_ROW_OF_WORK;
+        env.pass_budget.admit_pass(env.now, self.store.table.get_row_count(index) + backup_count + host_work)
     }
 
     /// Records that an owner is in another region. Call [`Self::move_rows`] next.

@@ -18,7 +18,7 @@ use crate::identity::deletes::KeyHash;
 use crate::identity::dots::{Dot, DotSet};
 use crate::identity::settings::SettingKey;
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
-use crate::storage::Usage;
+use crate::storage::{Charge, Usage};
 
 /// Work for an owner without rows.
 const SCAN_BASE_WORK: usize = 100;
@@ -160,9 +160,9 @@ impl ReplicaStore {
         snapshot: &Snapshot,
         transfer: &Transfer,
     ) -> Option<&'static str> {
-        self.find_storage_excess(env, index, measure_entries(snapshot, transfer))?;
+        self.find_storage_excess(env, index, Charge::compute_upper_bound(measure_entries(snapshot, transfer)))?;
         let entries = transfer.iter_held_entries(snapshot).chain(snapshot.iter_entries());
-        let added = Usage::sum_upserts(entries.map(|(_, change)| change));
+        let added = Charge::sum_upserts(entries.map(|(_, change)| change));
         let replica = &self.members[index].replica;
         let mut kept_versions = replica.resolve_held_dots(&self.store, snapshot).difference(&snapshot.sent);
         transfer.get_pages().iter().for_each(|page| kept_versions = kept_versions.difference(&page.sent));
@@ -171,7 +171,7 @@ impl ReplicaStore {
         self.find_storage_excess(
             env,
             index,
-            added.saturating_sub(Usage::sum_upserts(replaced.map(|entry| entry.change))),
+            added.saturating_sub(Charge::sum_upserts(replaced.map(|entry| entry.change))),
         )
     }
 

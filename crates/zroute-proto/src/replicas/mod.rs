@@ -25,6 +25,7 @@ mod settings;
 mod space;
 #[cfg(test)]
 mod space_tests;
+mod standing_pass;
 #[cfg(test)]
 mod tests;
 mod transfers;
@@ -50,6 +51,7 @@ pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::RestoredMember;
 pub(crate) use self::saved_state::SavedState;
 pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
+use self::standing_pass::StandingPass;
 use self::transfers::Transfers;
 use self::unknown_writers::HeldTransactions;
 pub use self::visibility::UnroutableReason;
@@ -124,6 +126,8 @@ pub(crate) struct ReplicaStore {
     sliced_owners: HashSet<OwnerIndex>,
     held: HeldTransactions,
     transfers: Transfers,
+    /// There is one at a time.
+    standing_pass: Option<StandingPass>,
     replica_events: VecDeque<ReplicaEvent>,
 }
 
@@ -176,6 +180,7 @@ impl ReplicaStore {
             sliced_owners: HashSet::default(),
             held: HeldTransactions::default(),
             transfers: Transfers::default(),
+            standing_pass: None,
             replica_events: VecDeque::new(),
         };
         let own = OwnerState::new(NodeId::from_name(&config.node), own_index, region, Liveness::Alive);
@@ -257,7 +262,7 @@ impl ReplicaStore {
     /// Does one step of the table's deferred work. Returns whether more remains.
     pub(crate) fn run_maintenance(&mut self, env: &mut Environment) -> bool {
         self.publish_closed_gaps();
-        self.maintain_first_load(env) | self.store.table.run_maintenance()
+        self.advance_standing_pass(env) | self.maintain_first_load(env) | self.store.table.run_maintenance()
     }
 
     /// Saves an owner's replica, and shows the changes of its rows to lookups and watchers.

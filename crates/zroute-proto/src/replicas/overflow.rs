@@ -80,6 +80,7 @@ impl ReplicaStore {
                 return;
             }
             let mut table = create_private_table(env).expect("an empty table fits in private memory");
+            table.set_host_index_paused(true);
             self.store.table.iter_rows(owner).for_each(|row| table.upsert_row(owner, &row));
             self.store
                 .table

@@ -1,7 +1,5 @@
 //! The merges into this node's own replica: of its log, and of what peers hold. Neither waits for table space.
 
-use zroute_table::CapacityError;
-
 use super::owner_state::Confirmation;
 use super::{ChangeSource, ReplicaStore};
 use crate::config::StartError;
@@ -53,45 +51,61 @@ impl ReplicaStore {
         deleted.iter().for_each(|(dot, id)| replica.drop_entry(&mut self.store, id, *dot));
         self.save_replica(index);
 
-        let (mut held, mut batch, mut result) = (Vec::new(), Batch::default(), Ok(()));
+        let (mut held, mut batch) = (Vec::new(), Batch::default());
         replay.visit_entries(|dot, change| {
             held.push(dot);
-            if result.is_err() || self.members[index].replica.get_seen().contains(dot) {
+            if self.members[index].replica.get_seen().contains(dot) {
                 return;
             }
             if batch.dots.len() == MAX_ATOMIC_CHANGES {
                 // The slices can split a transaction.
                 self.store.table.expire_freshness();
-                result = self.apply_log_batch(env, std::mem::take(&mut batch));
+                self.store.table.set_host_index_paused(true);
+                self.apply_log_batch(env, std::mem::take(&mut batch));
                 self.store.table.commit();
             }
             batch.dots.push(dot);
             change.encode(&mut batch.encoded);
         })?;
-        result.and_then(|()| self.apply_log_batch(env, batch))?;
+        self.apply_log_batch(env, batch);
         held.sort_unstable();
         let snapshot = Snapshot { held: held.into_iter().collect(), ..snapshot };
         self.members[index].replica.finish_merge(&mut self.store, &snapshot);
         self.saved_state.mark_changed(index);
+        self.store.table.set_host_index_paused(false);
         self.commit_replica(index);
         Ok(())
     }
 
-    fn apply_log_batch(&mut self, env: &Environment, Batch { dots, encoded }: Batch) -> Result<(), CapacityError> {
-        let is_reserved = dots.is_empty() || self.store.table.reserve(dots.len(), encoded.len()).is_ok();
-        let replica = &mut self.members[env.own_index].replica;
+    /// Rows that do not fit go to private memory, so that the node can start and accept their deletes.
+    fn apply_log_batch(&mut self, env: &mut Environment, Batch { dots, encoded }: Batch) {
+        let is_reserved = dots.is_empty() || self.store.try_reserve(env.own_index, dots.len(), encoded.len());
         for (dot, change) in dots.into_iter().zip(ChangeIter(&encoded)) {
-            if !is_reserved {
+            if !is_reserved && self.store.overflow.is_none() {
                 // The commits can split a transaction.
                 self.store.table.expire_freshness();
-                self.store.reserve_change(&change)?;
+                if self.store.reserve_change(&change).is_err() {
+                    let usage = Usage { row_count: 1, byte_count: change.count_bytes() };
+                    self.reserve_own_rows(env, usage, ChangeSource::Recovery);
+                    self.evict_replayed_rows(env);
+                }
             }
-            replica.apply_change(&mut self.store, dot, change);
+            self.members[env.own_index].replica.apply_change(&mut self.store, dot, change);
         }
-        if replica.siblings.has_changes() {
+        if self.members[env.own_index].replica.siblings.has_changes() {
             self.save_replica(env.own_index);
         }
-        Ok(())
+    }
+
+    /// After an overflow, frees the table's space for other owners: the rows that the replay has added are hidden anyway.
+    fn evict_replayed_rows(&mut self, env: &Environment) {
+        let (index, seen) = (env.own_index, self.members[env.own_index].replica.get_seen());
+        let Some(overflow) = &mut self.store.overflow else { return };
+        let replayed = self.store.table.iter_rows(index).filter(|row| !seen.contains(row.into()));
+        let ids = Vec::from_iter(replayed.map(|row| Box::<str>::from(row.id)));
+        overflow.changed_ids.extend(ids.iter().cloned());
+        ids.iter().for_each(|id| self.store.write_table_row(index, id, None));
+        self.store.table.commit();
     }
 
     /// Stores a page of this node's rows in a replica that is loading.

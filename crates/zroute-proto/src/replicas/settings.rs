@@ -17,7 +17,7 @@ impl ReplicaStore {
     /// Shows lookups what has changed in an owner's history. Its replica must be saved, and is committed if anything has.
     #[inline]
     pub(super) fn publish_history(&mut self, env: &mut Environment, index: OwnerIndex) {
-        let HistoryChanges { has_new_standings, has_new_settings } = self.members[index].replica.history.changes;
+        let HistoryChanges { has_new_standings, has_new_settings, .. } = self.members[index].replica.history.changes;
         if has_new_standings || has_new_settings {
             let retry_at = self.follow_history(env, index);
             env.timers.schedule(Timer::Liveness, retry_at);
@@ -30,17 +30,32 @@ impl ReplicaStore {
         if !changes.has_new_standings && !changes.has_new_settings {
             return NEVER;
         }
-        if changes.has_new_standings {
-            match self.admit_pass(env, index) {
-                Ok(()) => self.members[index].replica.update_standings(&mut self.store),
-                Err(admitted_at) => retry_at = admitted_at,
+        if changes.has_new_standings && self.needs_standing_pass(env, index) {
+            self.members[index].replica.history.changes.awaits_standing_pass = true;
+            if self.standing_pass.is_none() {
+                retry_at =
+                    self.admit_pass(env, index).map_or_else(|time| time, |()| self.start_standing_pass(env, index));
             }
-            if retry_at == NEVER && self.members[index].replica.history.changes.has_new_standings {
-                self.report_excess(env, index, "table space");
-                retry_at = env.now + TABLE_SPACE_RETRY_INTERVAL;
-            }
+        } else if changes.has_new_standings {
+            retry_at = self.admit_pass(env, index).map_or_else(|time| time, |()| self.update_all_standings(env, index));
             self.own_revision += u64::from(index == env.own_index);
         }
+        self.publish_followed_history(env, index);
+        retry_at
+    }
+
+    /// Gives all rows of an owner their standings, without a commit. Returns when to try again.
+    pub(super) fn update_all_standings(&mut self, env: &mut Environment, index: OwnerIndex) -> Time {
+        self.members[index].replica.update_standings(&mut self.store);
+        if !self.members[index].replica.history.changes.has_new_standings {
+            return NEVER;
+        }
+        self.report_excess(env, index, "table space");
+        env.now + TABLE_SPACE_RETRY_INTERVAL
+    }
+
+    /// Commits an owner's standings, and publishes its settings and its visibility.
+    pub(super) fn publish_followed_history(&mut self, env: &mut Environment, index: OwnerIndex) {
         self.members[index].replica.history.changes.has_new_settings = false;
         if self.members[index].replica.is_drained() {
             self.update_visibility(env, index);
@@ -52,7 +67,6 @@ impl ReplicaStore {
         if index == env.own_index {
             self.update_mutes(env);
         }
-        retry_at
     }
 
     /// Returns the number of standings that have changed in place, in the rows of all owners.

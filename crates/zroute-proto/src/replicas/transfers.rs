@@ -18,7 +18,7 @@ use crate::data::snapshot::Snapshot;
 use crate::durations::MERGE_GRACE;
 use crate::environment::Environment;
 use crate::limits::MAX_OWNER_BYTES;
-use crate::storage::{Role, Usage};
+use crate::storage::{Charge, Role, Usage};
 use crate::timers::Time;
 
 /// Transfers other than the leading one share one part in this many of [`crate::PageLimits::max_staged_bytes`].
@@ -120,7 +120,7 @@ impl ReplicaStore {
             return PageAction::Refuse;
         }
         let growth = page.owner_usage.saturating_sub(self.get_owner_usage(index));
-        if let Some(budget) = self.find_storage_excess(env, index, growth) {
+        if let Some(budget) = self.find_storage_excess(env, index, growth.into()) {
             self.defer_snapshot(env, index, snapshot, budget);
             return PageAction::Refuse;
         }
@@ -139,6 +139,14 @@ impl ReplicaStore {
             }
             return if self.is_awaiting_staging_capacity(env, index) { PageAction::Wait } else { PageAction::Stage };
         }
+        // `owner_usage` omits the hosts. Without earlier rows to drop, another load would exceed the budget again.
+        if !self.members[index].replica.history.has_changes()
+            && snapshot.iter_entries().any(|(_, change)| change.estimate_host_bytes() > 0)
+            && let Some(budget) = self.find_page_excess(env, index, snapshot)
+        {
+            self.defer_snapshot(env, index, snapshot, budget);
+            return PageAction::Refuse;
+        }
         let staged_pages = self.transfers.take_pages(index);
         // Rows that the last reply would drop can take the capacity that the pages need. A first merge has none.
         if !staged_pages.into_iter().all(|staged| self.load_staged_page(env, index, &staged))
@@ -156,7 +164,7 @@ impl ReplicaStore {
     fn has_budget_for_backup(&self, env: &Environment, index: OwnerIndex, growth: Usage) -> bool {
         let backup = Usage { row_count: 0, byte_count: self.get_owner_usage(index).estimate_table_bytes() };
         let budget = self.get_storage_budget(env, index).with_table_growth(backup);
-        self.find_current_excess(budget, Role::Receiver, growth).is_none()
+        self.find_current_excess(budget, Role::Receiver, growth.into()).is_none()
     }
 
     /// Copies and masks an owner whose pages are about to be loaded. After an error nothing has changed.
@@ -206,11 +214,11 @@ impl ReplicaStore {
         let changes = || page.iter_entries().map(|(_, change)| change);
         self.find_tombstone_excess(index, page).or_else(|| {
             let upper_bound = Usage { row_count: page.sent.count_dots() as usize, byte_count: page.entries.len() };
-            self.find_storage_excess(env, index, upper_bound)?;
-            let added = Usage::sum_upserts(changes());
+            self.find_storage_excess(env, index, Charge::compute_upper_bound(upper_bound))?;
+            let added = Charge::sum_upserts(changes());
             self.find_storage_excess(env, index, added)?;
             let replaced = changes().filter_map(|change| self.store.table.get_row(index, change.id));
-            self.find_storage_excess(env, index, added.saturating_sub(Usage::sum_upserts(replaced.map(Into::into))))
+            self.find_storage_excess(env, index, added.saturating_sub(Charge::sum_upserts(replaced.map(Into::into))))
         })
     }
 

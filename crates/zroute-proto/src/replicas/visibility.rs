@@ -198,7 +198,11 @@ impl ReplicaStore {
         self.saved_state.mark_changed(index);
         self.update_gap(index);
         let member = &self.members[index];
-        self.store.table.set_owner_confirmed(index, member.is_monotonic || index == env.own_index);
+        if member.is_muted || (member.is_unmute_pending && member.may_be_alive()) {
+            self.store.table.mute_owner_hosts(index);
+        } else {
+            self.store.table.set_owner_confirmed(index, member.is_monotonic || index == env.own_index);
+        }
         // A routable member that stays so is the common case: it has issued a link record.
         self.member_revision += u64::from(!member.visibility.is_routable() || member.get_unroutable_reason().is_some());
         let is_own_and_current = index == env.own_index && member.confirmation == Confirmation::Confirmed;

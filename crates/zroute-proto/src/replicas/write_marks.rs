@@ -26,7 +26,7 @@ impl ReplicaStore {
     /// Returns whether lookups answer by all that the owner at `index` had committed at `mark`.
     pub(crate) fn get_mark_visibility(&self, index: OwnerIndex, mark: &WriteMark) -> MarkVisibility {
         let member = &self[index];
-        let has_changes = member.replica.covers(&mark.dots);
+        let has_changes = member.replica.covers(&mark.dots) && !self.store.table.has_pending_host_removals();
         let is_published = match member.get_unroutable_reason() {
             None => member.visibility.is_routable(),
             Some(UnroutableReason::Drained) => member.visibility.routes == OwnerVisibility::Hidden,

@@ -18,12 +18,20 @@ pub(super) struct PendingRow {
     pub offset: u32,
     /// The state and size of the row, or `None` after a delete.
     pub row: Option<(u8, u16)>,
+    /// See [`Change::estimate_host_bytes`].
+    pub host_bytes: u16,
 }
 
 impl PendingRow {
     pub(super) fn new(version: u64, change: &Change<'_>) -> Self {
         let row = change.content.map(|content| (content.state, change.count_bytes() as u16));
-        Self { version, content_hash: change.hash_content(), offset: 0, row }
+        Self {
+            version,
+            content_hash: change.hash_content(),
+            offset: 0,
+            row,
+            host_bytes: change.estimate_host_bytes() as u16,
+        }
     }
 }
 

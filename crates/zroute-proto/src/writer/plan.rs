@@ -21,7 +21,7 @@ use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::settings::SettingKey;
 use crate::limits::MAX_ATOMIC_CHANGES;
 use crate::rate_limiter::Rate;
-use crate::storage::{Excess, Role, StorageBudget, Usage};
+use crate::storage::{Charge, Excess, Role, StorageBudget, Usage};
 use crate::timers::Timer;
 /// The most names that one node has muted or unmuted. Every node keeps an entry for each.
 const MAX_MUTE_ENTRIES: usize = 4096;
@@ -39,11 +39,13 @@ struct PlanBase {
 pub(super) struct Growth {
     row_count: isize,
     pub byte_count: isize,
+    host_bytes: isize,
 }
 
 impl Growth {
-    fn to_usage(self) -> Usage {
-        Usage { row_count: self.row_count.max(0) as usize, byte_count: self.byte_count.max(0) as usize }
+    fn to_charge(self) -> Charge {
+        let rows = Usage { row_count: self.row_count.max(0) as usize, byte_count: self.byte_count.max(0) as usize };
+        Charge { rows, host_bytes: self.host_bytes.max(0) as usize }
     }
 }
 
@@ -309,6 +311,8 @@ impl LocalWriter {
         let get_size = |row: Option<(u8, u16)>| row.map_or(0, |(_, size)| size as isize);
         plan.growth.row_count += isize::from(new.row.is_some()) - isize::from(old_row.is_some());
         plan.growth.byte_count += get_size(new.row) - get_size(old_row);
+        let added_host_bytes = new.host_bytes as isize - latest.map_or(0, |latest| latest.host_bytes as isize);
+        plan.growth.host_bytes += added_host_bytes;
         let is_limited = match (old_row, new.row) {
             (Some((old_state, _)), Some((state, _))) => {
                 !State::ALL[usize::from(state)].continues_stop(State::ALL[usize::from(old_state)])
@@ -323,7 +327,7 @@ impl LocalWriter {
             }
             plan.replaces_route = plan.replaces_route || (change.is_routable() && self.has_other_route(cx, change));
         }
-        plan.has_limited_growth |= is_limited && get_size(new.row) > get_size(old_row);
+        plan.has_limited_growth |= is_limited && (get_size(new.row) > get_size(old_row) || added_host_bytes > 0);
         plan.push_change(change, new);
     }
 
@@ -461,11 +465,12 @@ impl LocalWriter {
     }
 
     fn get_applied_size(&self, cx: &Context<'_>) -> Growth {
-        let (row_count, byte_count) = (
-            cx.replicas.get_own_table(cx.env).get_row_count(cx.env.own_index),
-            cx.replicas[cx.env.own_index].replica.row_bytes,
-        );
-        Growth { row_count: row_count as isize, byte_count: byte_count as isize }
+        let Charge { rows, host_bytes } = cx.replicas.get_owner_charge(cx.env.own_index);
+        Growth {
+            row_count: rows.row_count as isize,
+            byte_count: rows.byte_count as isize,
+            host_bytes: host_bytes as isize,
+        }
     }
 
     /// A large transaction is applied in slices, so the applied size may already include a part of its growth.
@@ -507,14 +512,14 @@ impl LocalWriter {
         if !is_within_limits(plan.changes.change_count, plan.changes.count_bytes()) {
             return Err(WriteError::TooLarge);
         }
-        let added = plan.growth.to_usage();
+        let added = plan.growth.to_charge();
         // A stop repeats a stopped row at most once for each writer, so that needs no limit either.
-        if is_admitted || ((plan.is_stop || !plan.is_limited) && added == Usage::default()) {
+        if is_admitted || ((plan.is_stop || !plan.is_limited) && added == Charge::default()) {
             return Ok(());
         }
         let planned = self.get_planned_size(cx);
-        let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_usage());
-        let (role, quota_budget) = if plan.has_limited_growth || added == Usage::default() {
+        let budget = cx.replicas.get_storage_budget(cx.env, cx.env.own_index).with_owner_usage(planned.to_charge());
+        let (role, quota_budget) = if plan.has_limited_growth || added == Charge::default() {
             (Role::Owner, budget)
         } else {
             (Role::StoppingOwner, cx.replicas.reserve_unused_shares(cx.env, budget))
@@ -532,11 +537,11 @@ impl LocalWriter {
                 "the write would raise the {subject} to {total}; the limit is {limit}"
             )));
         }
-        let reservation = if added.row_count > MAX_ATOMIC_CHANGES {
+        let reservation = if added.rows.row_count > MAX_ATOMIC_CHANGES {
             StorageBudget { capacity_bytes: cx.replicas.get_table().measure_capacity(), ..budget }
-                .get_reservation(added)
+                .get_reservation(added.rows)
         } else {
-            added
+            added.rows
         };
         let config = &cx.env.config;
         cx.replicas
@@ -576,9 +581,12 @@ impl LocalWriter {
         if rows.is_empty() {
             return;
         }
-        let Growth { row_count, byte_count } = self.get_planned_size(cx);
-        self.planned_size =
-            Growth { row_count: row_count + growth.row_count, byte_count: byte_count + growth.byte_count };
+        let Growth { row_count, byte_count, host_bytes } = self.get_planned_size(cx);
+        self.planned_size = Growth {
+            row_count: row_count + growth.row_count,
+            byte_count: byte_count + growth.byte_count,
+            host_bytes: host_bytes + growth.host_bytes,
+        };
         if rows.len() > self.pending_rows.len() {
             for (id_hash, earlier_row) in std::mem::replace(&mut self.pending_rows, rows) {
                 self.pending_rows.entry(id_hash).or_insert(earlier_row);

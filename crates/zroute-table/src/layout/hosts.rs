@@ -9,6 +9,7 @@ use super::{
     header,
 };
 use crate::{
+    MetadataParts,
     error::ReadResult,
     label::{Label, MAX_LABEL_BYTES, is_stored_at},
     shared_memory::{WORD_BYTES, Words},
@@ -21,6 +22,16 @@ const INDEX_FLAG: u64 = 1 << 63;
 const INCOMPLETE_FLAG: u64 = 1 << 62;
 const FIELD_MASK: u64 = (1 << 27) - 1;
 
+/// The bytes of a host in the index besides its name and its app: a header, padding and a share of the directory.
+pub const HOST_OVERHEAD_BYTES: usize = 40;
+
+/// Returns about the most bytes that the hosts in a row's `metadata` take in the host index. Rows that share hosts take less.
+#[inline]
+pub fn estimate_host_index_bytes(app: &str, metadata: &[u8]) -> usize {
+    let parts = MetadataParts::split(metadata);
+    parts.hosts.len() + parts.iter_hosts().count() * (app.len() + HOST_OVERHEAD_BYTES)
+}
+
 /// Returns the key of `host`. That of a wildcard starts with its dot, so it is a suffix of the hosts that it matches.
 pub(crate) fn get_host_key(host: &[u8]) -> &[u8] {
     host.strip_prefix(b"*").unwrap_or(host)
@@ -31,7 +42,7 @@ pub(crate) fn get_host_key(host: &[u8]) -> &[u8] {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct HostIndex {
     pub(crate) directory: Span,
-    /// Some host has no entry, because the table had no space for it.
+    /// Some host may lack an entry, or have a conflict that the rows do not have.
     pub(crate) is_incomplete: bool,
 }
 
@@ -58,8 +69,8 @@ impl HostIndex {
 }
 
 /// From the low bit: [`MARKER`] (16), key length (8), app length (6), whether several apps claim the host (1), whether the
-/// entry has room for any app (1), the number of rows that list the host, which readers ignore (31), and whether the
-/// answer depends on an unconfirmed row (1).
+/// entry has room for any app (1), the claim bits, in which the writer counts the host's rows (31), and whether the
+/// answer depends on an unconfirmed row or on a missing change (1).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct HostHeader(pub(crate) u64);
 
@@ -87,8 +98,8 @@ impl HostHeader {
         Self(Self::new(self.get_key_length(), app_length).0 | Self::SPARE_FLAG)
     }
 
-    pub(crate) fn with_row_count(self, row_count: u32) -> Self {
-        Self(u64::from(self.0 as u32) | u64::from(row_count) << 32 | self.0 & Self::UNCONFIRMED_FLAG)
+    pub(crate) fn with_claim_bits(self, bits: u32) -> Self {
+        Self(u64::from(self.0 as u32) | u64::from(bits) << 32 | self.0 & Self::UNCONFIRMED_FLAG)
     }
 
     pub(crate) fn with_confirmation(self, is_confirmed: bool) -> Self {
@@ -100,7 +111,7 @@ impl HostHeader {
         self.0 & Self::UNCONFIRMED_FLAG == 0
     }
 
-    pub(crate) fn get_row_count(self) -> u32 {
+    pub(crate) fn get_claim_bits(self) -> u32 {
         ((self.0 & !Self::UNCONFIRMED_FLAG) >> 32) as u32
     }
 

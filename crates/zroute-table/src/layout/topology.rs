@@ -66,6 +66,8 @@ pub(crate) const OVERDUE_VALUE: u64 = u64::MAX;
 /// From writer format 4, this field has [`UNCONFIRMED_VALUE`] while the owner's rows are unconfirmed. No version has that value.
 pub(crate) const UNCONFIRMED_FIELD: OwnerField = OwnerField::LegacyMinRoutableVersion;
 pub(crate) const UNCONFIRMED_VALUE: u64 = u64::MAX;
+/// The value of [`UNCONFIRMED_FIELD`] while the owner's rows claim no host. Readers treat it like 0.
+pub(crate) const MUTED_VALUE: u64 = u64::MAX - 1;
 
 pub(crate) const OWNER_FIELD_COUNT: usize = 11;
 /// Writer format 2 has only the fields before [`OwnerField::Journal`].

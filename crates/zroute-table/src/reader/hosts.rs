@@ -82,7 +82,7 @@ fn find_host(snapshot: &Snapshot<'_>, host: &[u8], result: &mut HostMatch) -> Re
         words.prefetch(get_home_bucket(index.directory, hash));
         (key, hash)
     };
-    let mut next = Some(prefetch_key(host));
+    let (mut next, mut is_exact) = (Some(prefetch_key(host)), false);
     *result = HostMatch::Unknown;
     while let Some((key, hash)) = next {
         next = find_parent_key(key).map(prefetch_key);
@@ -94,14 +94,17 @@ fn find_host(snapshot: &Snapshot<'_>, host: &[u8], result: &mut HostMatch) -> Re
         if !entry.header.is_confirmed() {
             return Ok(Certainty::Unknown);
         }
-        if key.len() == host.len() {
+        is_exact = key.len() == host.len();
+        if is_exact && !entry.header.is_conflict() {
             return Ok(Certainty::Known);
         }
         break;
     }
-    // The flag is set before an entry is given up for lack of space, and cleared after it has been added.
-    let is_incomplete = index.is_incomplete || HostIndex::load(words)?.is_incomplete;
-    if is_incomplete { Ok(Certainty::Unknown) } else { snapshot.get_certainty_of_owners() }
+    // The flag is set before an entry differs from the rows, and cleared after it has been corrected.
+    if index.is_incomplete || HostIndex::load(words)?.is_incomplete {
+        return Ok(Certainty::Unknown);
+    }
+    if is_exact { Ok(Certainty::Known) } else { snapshot.get_certainty_of_owners() }
 }
 
 impl Reader {
@@ -109,7 +112,8 @@ impl Reader {
     /// and then the longest wildcard. `host` may be a `Host` header: case, a port and a final dot are ignored.
     ///
     /// Any answer but an exact match is stale while the table may lack rows. So is one that depends on an
-    /// [unconfirmed](crate::Writer::set_owner_confirmed) row. It does not allocate.
+    /// [unconfirmed](crate::Writer::set_owner_confirmed) row, or on one that was removed during a
+    /// [gap](crate::Writer::set_owner_gap). It does not allocate.
     pub fn resolve_host(&self, host: &str) -> Result<HostMatch, LookupError<HostMatch>> {
         let (mut folded, mut result) = (None, HostMatch::Unknown);
         let host = normalize_host(host, &mut folded);

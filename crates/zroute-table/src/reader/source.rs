@@ -9,7 +9,10 @@ use std::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
-use rustix::fs::OFlags;
+use rustix::{
+    fs::{Access, AtFlags, CWD, OFlags, accessat},
+    io::Errno,
+};
 
 use crate::{
     OpenError,
@@ -41,6 +44,11 @@ impl PathSource {
             self.staged.store(open_memory(&staging_path).ok().map(Arc::new));
         }
         self.staged.load_full()
+    }
+
+    /// Returns whether this process lacks the permission to open the table again, as after dropping its privileges.
+    pub(super) fn is_access_denied(&self) -> bool {
+        accessat(CWD, &self.path, Access::READ_OK, AtFlags::EACCESS) == Err(Errno::ACCESS)
     }
 
     /// Returns whether a table is staged and not yet at the path. A `stat` of the path could then wait for its rename.

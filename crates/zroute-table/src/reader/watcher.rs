@@ -36,6 +36,9 @@ fn run_watcher(source: &Weak<PathSource>, current: &ArcSwap<Memory>, mut tables:
         thread::sleep(POLL_INTERVAL);
         let Some(source) = source.upgrade() else { return };
         let staged = source.map_staged_table();
+        if source.is_access_denied() {
+            current.load().pin_file();
+        }
         // This finds a successor that could not mark the table, because the file had been deleted.
         source.follow(current, &current.load_full());
         remap_grown_table(current, &current.load_full());

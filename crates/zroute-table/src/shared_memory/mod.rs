@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, FlockOperation, fallocate, flock};
 use rustix::mm::ProtFlags;
 
 use self::mapping::Mapping;
@@ -137,6 +137,20 @@ impl Memory {
     pub(crate) fn has_writer(&self) -> bool {
         self.get_file().is_some_and(|file| {
             request_file_lock(file, libc::F_OFD_GETLK, libc::F_RDLCK).is_ok_and(|conflict| conflict == libc::F_WRLCK)
+        })
+    }
+
+    /// Tells the writer, until this read-only memory is dropped, that its process could not follow a move to another file.
+    /// The `flock` is independent of the lock of [`Self::has_writer`].
+    pub(crate) fn pin_file(&self) {
+        self.get_file().inspect(|file| _ = flock(file, FlockOperation::NonBlockingLockShared));
+    }
+
+    /// Returns whether a reader of this writer's file has called [`Self::pin_file`].
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.get_file().is_some_and(|file| {
+            let result = flock(file, FlockOperation::NonBlockingLockExclusive);
+            result.and_then(|()| flock(file, FlockOperation::Unlock)) == Err(rustix::io::Errno::WOULDBLOCK)
         })
     }
 

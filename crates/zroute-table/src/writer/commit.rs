@@ -57,7 +57,7 @@ impl Writer {
     /// After a kill, [`Self::reopen`] finds all of them or none.
     ///
     /// If removals that were not reserved leave no space for that, each of them becomes visible by itself, after the
-    /// other changes.
+    /// other changes. More than 64,000 added and removed hosts are left to [`Self::run_maintenance`].
     pub fn commit(&mut self) {
         self.record_removals_in_gaps();
         self.rows.version_orders.add_records(&self.heap, &self.rows.added_records);
@@ -84,7 +84,9 @@ impl Writer {
                 writer.apply_toggles(&mut toggles);
                 separate_removals.iter().for_each(|toggle| writer.remove_in_place(toggle));
                 if !writer.rows.host_changes.is_empty() {
-                    writer.hosts.apply_changes(&mut writer.heap, &mut writer.rows.host_changes, writer.host_allowance);
+                    let hosts =
+                        writer.hosts.queue_changes(&writer.heap, &std::mem::take(&mut writer.rows.host_changes));
+                    writer.hosts.apply_selected(&mut writer.heap, hosts, writer.host_allowance);
                 }
             });
             if has_insertion {

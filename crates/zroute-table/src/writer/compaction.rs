@@ -93,9 +93,9 @@ impl Writer {
     fn list_other_blocks(&self) -> OtherBlocks {
         let tables = self.topology.list_table_blocks().into_iter().chain([
             self.directory.block,
-            self.hosts.directory.block,
+            self.hosts.entries.directory.block,
             self.rows.templates.slots,
-            self.topology.gap_list.entries,
+            self.gaps.block,
         ]);
         let bytes = self.iter_byte_pointers().map(|pointer| {
             let span = Span::decode(self.heap.memory.load(pointer));
@@ -180,7 +180,7 @@ impl Writer {
                 }
                 Block::Host => {
                     let copy = self.copy_block(offset, size);
-                    self.hosts.redirect_slot(&mut self.heap, offset, copy);
+                    self.hosts.entries.redirect_slot(&mut self.heap, offset, copy);
                 }
                 Block::Bytes(pointer) => {
                     let span =

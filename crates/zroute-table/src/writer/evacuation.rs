@@ -78,7 +78,8 @@ fn move_nodes(heap: &mut Heap, link: Link, level: usize, ceiling: usize) -> Link
 impl Writer {
     /// Starts to allocate below a ceiling that leaves a quarter of the live words spare.
     pub(super) fn begin_evacuation(&mut self) -> Evacuation {
-        let word_count = self.heap.live_word_count - self.directory.block.count - self.hosts.directory.block.count;
+        let word_count =
+            self.heap.live_word_count - self.directory.block.count - self.hosts.entries.directory.block.count;
         let ceiling = (word_count + word_count / 4 + SPARE_WORDS).next_multiple_of(64);
         self.heap.reclaim_all();
         self.heap.set_ceiling(ceiling);
@@ -101,7 +102,7 @@ impl Writer {
             Evacuation::Templates(start) => {
                 self.move_templates(start, ceiling).map(|()| Evacuation::Templates(start + STEP_SLOTS))?
             }
-            Evacuation::Hosts(start) if start >= self.hosts.directory.buckets.count * BUCKET_SLOTS => {
+            Evacuation::Hosts(start) if start >= self.hosts.entries.directory.buckets.count * BUCKET_SLOTS => {
                 Evacuation::Bytes(0)
             }
             Evacuation::Hosts(start) => {
@@ -173,14 +174,14 @@ impl Writer {
     }
 
     fn move_hosts(&mut self, start: usize, ceiling: usize) -> Result<(), CapacityError> {
-        for slot_offset in iter_slots(self.hosts.directory.buckets, start).take(STEP_SLOTS) {
+        for slot_offset in iter_slots(self.hosts.entries.directory.buckets, start).take(STEP_SLOTS) {
             let slot = self.heap.memory.load(slot_offset);
             let offset = decode_slot(slot).1.get_offset();
             if slot != EMPTY_SLOT
                 && let Some(copy) =
                     self.move_block(offset, HostHeader(self.heap.memory.load(offset)).get_word_count(), ceiling)?
             {
-                self.hosts.redirect_slot(&mut self.heap, offset, copy);
+                self.hosts.entries.redirect_slot(&mut self.heap, offset, copy);
             }
         }
         Ok(())
@@ -207,17 +208,17 @@ impl Writer {
 
     fn move_arrays(&mut self, ceiling: usize) -> Result<(), CapacityError> {
         let ([owners, regions], templates) = (self.topology.list_table_blocks(), self.rows.templates.slots);
-        let gap_list = self.topology.gap_list.entries;
+        let gap_list = self.gaps.block;
         let word_count = [owners, regions, templates, gap_list].iter().map(|block| block.count).sum::<usize>()
             + self.directory.get_fitted_word_count()
-            + self.hosts.directory.get_fitted_word_count();
+            + self.hosts.entries.directory.get_fitted_word_count();
         self.heap.reclaim_all();
         // An array that stays may end within that range, and the others then follow it.
         let ceiling = ceiling + word_count + self.directory.block.count.min(word_count);
         self.heap.set_ceiling(ceiling);
         self.heap.reserve(0, word_count)?;
         self.directory.shrink(&mut self.heap);
-        self.hosts.directory.shrink(&mut self.heap);
+        self.hosts.entries.directory.shrink(&mut self.heap);
         if templates.offset >= ceiling {
             self.rows.templates.move_slots(&mut self.heap, templates.count);
         }

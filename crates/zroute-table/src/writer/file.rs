@@ -5,7 +5,7 @@ use std::{
     io::{self, Read},
     os::{
         fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     },
     path::Path,
     thread,
@@ -29,6 +29,17 @@ pub(super) fn create_unnamed_file(path: &Path) -> io::Result<File> {
     let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     let file = OpenOptions::new().read(true).write(true).custom_flags(OFlags::TMPFILE.bits() as i32).open(directory)?;
     file.set_permissions(Permissions::from_mode(FILE_MODE))?;
+    Ok(file)
+}
+
+/// Like [`create_unnamed_file`], with the group and the mode of the file of `previous`, so that its readers can follow.
+pub(super) fn create_successor_file(path: &Path, previous: &Memory) -> io::Result<File> {
+    let (file, metadata) =
+        (create_unnamed_file(path)?, previous.get_file().ok_or(io::ErrorKind::InvalidInput)?.metadata()?);
+    if file.metadata()?.gid() != metadata.gid() {
+        fchown(&file, None, Some(metadata.gid()))?;
+    }
+    file.set_permissions(Permissions::from_mode(metadata.mode() & !FOREIGN_WRITE_BITS))?;
     Ok(file)
 }
 

@@ -51,7 +51,7 @@ use self::{
     directory::Directory,
     gaps::Gaps,
     heap::Heap,
-    hosts::{Allowance, Hosts},
+    hosts::{Allowance, ClaimKind, Hosts},
     prefetch::PathScratch,
     rows::{RowStore, visit_batches},
     shrinking::Shrinking,
@@ -66,7 +66,7 @@ use crate::{
         boot_clock::{RenewalClock, get_boot_hash, read_boot_clock},
         header,
         record::{MAX_FIXED_WORDS, WRITER_ID_BYTES},
-        topology::{OVERDUE_FIELD, OVERDUE_VALUE, OwnerField, UNCONFIRMED_FIELD, UNCONFIRMED_VALUE},
+        topology::{OVERDUE_FIELD, OVERDUE_VALUE, OwnerField},
     },
     shared_memory::WORD_BYTES,
 };
@@ -218,24 +218,24 @@ impl Writer {
 
     /// While `is_confirmed` is false, an answer of [`Reader::resolve_host`] that depends on a row of the owner is stale,
     /// and [`Reader::list_apps`] ignores its rows. It is true for a new owner.
-    /// A change applies at once, and costs a scan of the owner's rows if any lists a host.
+    /// A change applies like a [commit](Self::commit), and costs a scan of the owner's rows if any lists a host.
     pub fn set_owner_confirmed(&mut self, owner: OwnerIndex, is_confirmed: bool) {
-        if self.is_owner_confirmed(owner) == is_confirmed {
-            return;
-        }
-        let value = if is_confirmed { 0 } else { UNCONFIRMED_VALUE };
-        let mut changes = self.rows.set_hosts_confirmed(&self.heap, owner, is_confirmed);
-        self.change_answers(|writer| {
-            writer.heap.memory.publish(writer.get_field_offset(owner, UNCONFIRMED_FIELD), value);
-            if !changes.is_empty() {
-                writer.hosts.apply_changes(&mut writer.heap, &mut changes, writer.host_allowance)
-            }
-        });
+        self.set_claim_kind(owner, Some(if is_confirmed { ClaimKind::Confirmed } else { ClaimKind::Unconfirmed }));
     }
 
-    /// Returns the last value of [`Self::set_owner_confirmed`].
+    /// Makes [`Reader::resolve_host`] ignore the owner's rows, until the next [`Self::set_owner_confirmed`].
+    pub fn mute_owner_hosts(&mut self, owner: OwnerIndex) {
+        self.set_claim_kind(owner, None);
+    }
+
+    /// Returns whether [`Self::mute_owner_hosts`] is in effect.
+    pub fn are_owner_hosts_muted(&self, owner: OwnerIndex) -> bool {
+        self.load_claim_kind(owner).is_none()
+    }
+
+    /// Returns the last value of [`Self::set_owner_confirmed`], or false after [`Self::mute_owner_hosts`].
     pub fn is_owner_confirmed(&self, owner: OwnerIndex) -> bool {
-        self.heap.memory.load(self.get_field_offset(owner, UNCONFIRMED_FIELD)) != UNCONFIRMED_VALUE
+        self.load_claim_kind(owner) == Some(ClaimKind::Confirmed)
     }
 
     /// Returns the last value of [`Self::set_owner_visibility`].
@@ -416,10 +416,10 @@ impl Writer {
         let table_words = self.rows.templates.get_growth_word_count(change_count);
         let held_words = if routed_count > 0 { self.heap.held_word_count } else { 0 };
         self.reserve_words(record_words + held_words, table_words, insertion_count, insertion_count)?;
-        self.host_allowance = Allowance::Excluding(
-            record_words + self.tries.get_commit_word_count(insertion_count, insertion_count),
-            table_words + self.directory.get_growth_word_count(insertion_count),
-        );
+        self.host_allowance = Allowance {
+            reserved_word_count: record_words + self.tries.get_commit_word_count(insertion_count, insertion_count),
+            reserved_array_word_count: table_words + self.directory.get_growth_word_count(insertion_count),
+        };
         Ok(())
     }
 
@@ -482,20 +482,19 @@ impl Writer {
         self.rows.iter_withdrawn_rows(&self.heap, owner)
     }
 
+    /// Runs a step of [`Self::reclaim_space`], and applies one batch of the hosts that commits have left.
+    /// Returns whether more work may remain.
+    pub fn run_maintenance(&mut self) -> bool {
+        self.reclaim_space() | self.apply_host_backlog()
+    }
+
     /// Prepares one bounded batch of replaced blocks for reuse, which a later change would otherwise have to do.
     /// After a failed reservation it joins scattered free blocks instead, if that lets a retry succeed. Do not call it
     /// between a reservation and its changes.
     /// Returns whether more work may remain.
-    pub fn run_maintenance(&mut self) -> bool {
+    pub fn reclaim_space(&mut self) -> bool {
         self.host_allowance = Allowance::UNRESERVED;
-        self.heap.reclaim_surplus() || self.compact_next_blocks() || self.add_missing_hosts()
-    }
-
-    fn add_missing_hosts(&mut self) -> bool {
-        self.rows.toggles.is_empty()
-            && !self.has_uncommitted_changes()
-            && self.hosts.can_add_missing_entry(&mut self.heap)
-            && self.change_answers(|writer| writer.hosts.add_missing_entries(&mut writer.heap))
+        self.heap.reclaim_surplus() || self.compact_next_blocks()
     }
 }
 

@@ -126,7 +126,7 @@ impl Writer {
         writer.migrate_owner_table()?;
         for owner in Vec::from_iter(writer.iter_owners().map(|owner| owner.index)) {
             // No record is adopted yet, so the host index does not change.
-            writer.rows.set_hosts_confirmed(&writer.heap, owner, writer.is_owner_confirmed(owner));
+            writer.rows.set_claim_kind(&writer.heap, owner, writer.load_claim_kind(owner));
         }
         let Self { heap, rows, tries, directory, topology, .. } = &mut writer;
         topology.resume(heap);
@@ -140,8 +140,11 @@ impl Writer {
         inventory.tries.replaced_records.into_iter().for_each(|offset| rows.adopt_replaced_record(heap, offset));
         let mut host_records = std::mem::take(&mut rows.host_changes);
         merge_changes(&mut host_records, |offset| offset);
+        if writer.topology.gap_list.get_set_offset().is_some() {
+            writer.publish_gap_list();
+        }
         writer.commit_interrupted_changes()?;
-        writer.change_answers(|writer| writer.hosts.resume(&mut writer.heap, host_records));
+        writer.change_answers(|writer| writer.hosts.resume(&mut writer.heap, host_records, &writer.gaps.owners));
 
         let owners = writer.iter_owners().map(|owner| owner.index);
         let is_removed =

@@ -42,13 +42,14 @@ impl Writer {
     /// Returns the time until the next step, or `None` after the last.
     ///
     /// Any changes may come between two steps. A step waits for their commit, and ends a reservation. After an error, such as no
-    /// space for both files, the table continues in its file.
+    /// space for both files, the table continues in its file. So it does while a reader may not open another.
     pub fn shrink_file(&mut self) -> io::Result<Option<Duration>> {
         if !self.can_move_blocks() {
             return Ok(Some(Duration::ZERO));
         }
         self.host_allowance = Allowance::UNRESERVED;
         let result = match self.shrinking.take() {
+            _ if self.heap.memory.get_memory().is_pinned() => Ok(None),
             Some(step) => self.run_shrinking_step(*step),
             None => Ok(self.is_oversized().then(|| (Shrinking::Evacuate(self.begin_evacuation()), Duration::ZERO))),
         };
@@ -70,7 +71,10 @@ impl Writer {
             Shrinking::Evacuate(step) => {
                 let next = match self.evacuate_blocks(step)? {
                     Some(next) => Shrinking::Evacuate(next),
-                    None => Shrinking::Allocate(MemoryWriter::map_file(file::create_unnamed_file(&path)?)?),
+                    None => Shrinking::Allocate(MemoryWriter::map_file(file::create_successor_file(
+                        &path,
+                        self.heap.memory.get_memory(),
+                    )?)?),
                 };
                 Some((next, Duration::ZERO))
             }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use zroute_table::{InstanceBuffer, LookupError, OwnerIndex, Reader, Row, Selection, Writer};
+use zroute_table::{InstanceBuffer, LookupError, OwnerIndex, Reader, Row, Selection, State, Writer};
 
 use crate::fixture::{add_owners, create_anonymous_table, create_row};
 
@@ -82,15 +82,48 @@ fn update_in_a_gap_counts_as_a_removal_only_if_a_filter_can_lose_the_route() {
     }
 }
 
+/// K1022.
 #[test]
-fn all_apps_are_stale_while_the_apps_of_one_gap_exceed_the_list() {
+fn app_that_loses_a_startable_row_in_a_gap_is_stale_unless_the_row_has_started() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    for app in ["deleted", "started"] {
+        writer.upsert_row(owners[0], &Row { state: State::Suspended, ..create_row(app, app) });
+    }
+    writer.commit();
+    writer.set_owner_gap(owners[0], true);
+    writer.delete_row(owners[0], "deleted");
+    writer.upsert_row(owners[0], &create_row("started", "started"));
+    writer.commit();
+    let is_freshly_absent = |app| reader.pick_startable(app, app, &[]) == Ok(None);
+    assert!(!is_empty_answer_fresh(&reader, "deleted"));
+    assert_eq!(["deleted", "started"].map(is_freshly_absent), [false, true]);
+    close_gap(&mut writer, owners[0]);
+    assert!(is_freshly_absent("deleted"));
+}
+
+/// U25.
+#[test]
+fn only_the_apps_of_a_large_gap_are_stale_until_a_restart() {
     let (mut writer, reader, owners) = create_anonymous_table(2, 1);
-    remove_apps_in_gap(&mut writer, owners[0], &Vec::from_iter((0..5000).map(|index| format!("app-{index}"))));
-    remove_apps_in_gap(&mut writer, owners[1], &["web"]);
+    let apps = Vec::from_iter((0..20_000).map(|index| format!("app-{index}")));
+    for batch in apps.chunks(1000) {
+        remove_apps_in_gap(&mut writer, owners[0], batch);
+    }
+    remove_apps_in_gap(&mut writer, owners[1], &["web", "app-0"]);
+    assert!(apps.iter().all(|app| reader.pick(app, 0).is_err()));
     let list_freshness = || ["app-0", "web", "absent"].map(|app| is_empty_answer_fresh(&reader, app));
-    assert_eq!(list_freshness(), [false; 3]);
+    assert_eq!(list_freshness(), [false, false, true]);
+    close_gap(&mut writer, owners[1]);
+    assert_eq!(list_freshness(), [false, true, true]);
+    remove_apps_in_gap(&mut writer, owners[1], &["web"]);
     close_gap(&mut writer, owners[0]);
     assert_eq!(list_freshness(), [true, false, true]);
+
+    remove_apps_in_gap(&mut writer, owners[0], &apps[..5000]);
+    let mut writer = Writer::reopen_anonymous(writer).unwrap();
+    assert_eq!(list_freshness(), [false; 3]);
+    owners.iter().for_each(|&owner| close_gap(&mut writer, owner));
+    assert_eq!(list_freshness(), [true; 3]);
 }
 
 #[test]
@@ -115,11 +148,27 @@ fn removal_in_a_gap_needs_no_space() {
 
 #[test]
 fn concurrent_lookups_get_no_fresh_empty_answer_while_stops_overtake_starts() {
+    check_concurrent_lookups(0);
+}
+
+/// U25.
+#[test]
+fn concurrent_lookups_get_no_fresh_empty_answer_beside_a_large_gap() {
+    check_concurrent_lookups(5000);
+}
+
+/// Lets stops overtake starts, while `other_app_count` apps are in the gap of another owner.
+fn check_concurrent_lookups(other_app_count: usize) {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = Writer::create(directory.path().join("table")).unwrap();
-    let (owner, reader) = (add_owners(&mut writer, 1, 1)[0], writer.create_reader().unwrap());
+    let (owners, reader) = (add_owners(&mut writer, 2, 1), writer.create_reader().unwrap());
+    let owner = owners[0];
     writer.upsert_row(owner, &create_row("a", "web"));
-    writer.commit();
+    remove_apps_in_gap(
+        &mut writer,
+        owners[1],
+        &Vec::from_iter((0..other_app_count).map(|index| format!("app-{index}"))),
+    );
     let is_finished = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {

@@ -73,12 +73,8 @@ fn answer_that_depends_on_an_unconfirmed_row_is_stale() {
     write_hosts(&mut writer, owners[1], "d", "shop", &["deleted.test"]);
     writer.commit();
     let list_answers = || {
-        ["shared.test", "sole.test", "a.sole.test", "disputed.test", "deleted.test", "added.test"].map(|host| {
-            match reader.resolve_host(host) {
-                Err(LookupError::Stale(found)) => format!("stale {}", describe_match(found)),
-                result => describe_match(result.unwrap()),
-            }
-        })
+        ["shared.test", "sole.test", "a.sole.test", "disputed.test", "deleted.test", "added.test"]
+            .map(|host| describe_answer(&reader, host))
     };
     writer.delete_row(owners[1], "d");
     write_hosts(&mut writer, owners[1], "e", "shop", &["added.test"]);
@@ -191,7 +187,199 @@ fn hosts_without_space_are_stale_until_maintenance_adds_them() {
     });
 }
 
+/// Like [`resolve_host`], with a prefix for a stale answer.
+fn describe_answer(reader: &Reader, host: &str) -> String {
+    match reader.resolve_host(host) {
+        Err(LookupError::Stale(found)) => format!("stale {}", describe_match(found)),
+        result => describe_match(result.unwrap()),
+    }
+}
+
+/// Writes rows with 32 hosts each, which are `hHOST.cROW.test`. Their apps are `APP_PREFIX-ROW`.
+fn write_domain_rows(writer: &mut Writer, owner: OwnerIndex, app_prefix: &str, row_count: usize) {
+    for row in 0..row_count {
+        let hosts = Vec::from_iter((0..32).map(|host| format!("h{host}.c{row}.test")));
+        let hosts = Vec::from_iter(hosts.iter().map(String::as_str));
+        write_hosts(writer, owner, &row.to_string(), &format!("{app_prefix}-{row}"), &hosts);
+    }
+}
+
+fn finish_maintenance(writer: &mut Writer) {
+    while writer.run_maintenance() {}
+    writer.renew_freshness();
+}
+
+/// K1010.
+#[test]
+fn pass_over_many_hosts_is_applied_in_batches_that_delay_no_other_host() {
+    const ROW_COUNT: usize = 2500;
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    let list_answers =
+        || Vec::from_iter((0..ROW_COUNT).map(|row| describe_answer(&reader, &format!("h0.c{row}.test"))));
+    let count_answers = |prefix| list_answers().iter().filter(|answer| answer.starts_with(prefix)).count();
+    write_domain_rows(&mut writer, owners[0], "old", ROW_COUNT);
+    writer.commit();
+    writer.renew_freshness();
+    assert_eq!(count_answers("stale (unknown)"), ROW_COUNT);
+    finish_maintenance(&mut writer);
+    assert_eq!(count_answers("old-"), ROW_COUNT);
+
+    write_domain_rows(&mut writer, owners[0], "new", ROW_COUNT);
+    writer.commit();
+    while writer.run_maintenance() {
+        writer.renew_freshness();
+        let answers = list_answers();
+        assert!(answers.iter().all(|answer| answer.contains('-') || answer == "stale (conflict)"), "{answers:?}");
+    }
+    assert_eq!(count_answers("new-"), ROW_COUNT);
+
+    writer.set_owner_confirmed(owners[0], false);
+    writer.remove_owner(owners[0]);
+    write_hosts(&mut writer, owners[1], "a", "web", &["*.example.org"]);
+    writer.commit();
+    let mut previous_count = ROW_COUNT;
+    while writer.has_pending_host_removals() {
+        writer.run_maintenance();
+        writer.renew_freshness();
+        assert_eq!(resolve_host(&reader, "www.example.org"), "web");
+        let count = count_answers("new-");
+        assert!(previous_count - count <= 200, "one step has removed {} rows", previous_count - count);
+        previous_count = count;
+    }
+    assert_eq!(count_answers("(unknown)"), ROW_COUNT);
+}
+
+/// K1012.
+#[test]
+fn conflicts_take_no_more_private_memory_than_their_hosts_are_charged() {
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    write_domain_rows(&mut writer, owners[0], "old", 1000);
+    writer.commit();
+    write_domain_rows(&mut writer, owners[1], "new", 1000);
+    let table_bytes = writer.get_used_bytes();
+    let allocations = allocation_counter::measure(|| writer.commit());
+    writer.renew_freshness();
+    assert_eq!(resolve_host(&reader, "h7.c7.test"), "(conflict)");
+    // The table is in private memory too, and grows by the reservation for the new entries.
+    let max_bytes = writer.get_used_bytes() - table_bytes + 2 * writer.get_owner_host_bytes(owners[1]) + (2 << 20);
+    assert!(allocations.bytes_current < max_bytes as i64, "{} bytes, expected {max_bytes}", allocations.bytes_current);
+}
+
+/// K1011.
+#[test]
+fn index_leaves_space_for_rows_and_takes_no_more_than_its_charge() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    write_domain_rows(&mut writer, owners[0], "web", 1000);
+    writer.set_capacity_limit(Some(2 << 20));
+    writer.commit();
+    finish_maintenance(&mut writer);
+    assert_eq!(describe_answer(&reader, "other.test"), "stale (unknown)");
+    writer.reserve(100, 100_000).unwrap();
+    writer.set_capacity_limit(None);
+    finish_maintenance(&mut writer);
+    assert_eq!(describe_answer(&reader, "other.test"), "(unknown)");
+    assert!((1..writer.get_owner_host_bytes(owners[0]) / 3).contains(&writer.get_unused_host_bytes()));
+}
+
+/// K1021.
+#[test]
+fn host_that_loses_its_row_in_a_gap_keeps_its_app_as_a_stale_answer() {
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    write_hosts(&mut writer, owners[1], "a", "landing", &["*.test", "disputed.test"]);
+    write_hosts(&mut writer, owners[0], "b", "shop", &["shop.test", "disputed.test", "moved.test", "shared.test"]);
+    write_hosts(&mut writer, owners[0], "c", "shop", &["shared.test"]);
+    writer.commit();
+    let list_answers = || {
+        ["shop", "disputed", "moved", "shared", "other"].map(|name| describe_answer(&reader, &format!("{name}.test")))
+    };
+    writer.set_owner_gap(owners[0], true);
+    writer.delete_row(owners[0], "b");
+    write_hosts(&mut writer, owners[0], "d", "blog", &["moved.test"]);
+    writer.commit();
+    assert_eq!(list_answers(), ["stale shop", "stale landing", "stale blog", "shop", "landing"]);
+    writer.set_owner_gap(owners[0], false);
+    writer.release_closed_gaps();
+    assert_eq!(list_answers(), ["landing", "landing", "blog", "shop", "landing"]);
+
+    writer.set_owner_gap(owners[0], true);
+    writer.delete_row(owners[0], "d");
+    writer.commit();
+    let mut writer = Writer::reopen_anonymous(writer).unwrap();
+    assert!(reader.resolve_host("moved.test").is_err());
+    writer.set_owner_gap(owners[0], false);
+    writer.release_closed_gaps();
+    assert_eq!(list_answers(), ["landing", "landing", "landing", "shop", "landing"]);
+}
+
+/// K1060.
+#[test]
+fn muted_owner_claims_no_host_also_across_a_restart() {
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    write_hosts(&mut writer, owners[0], "a", "shop", &["shop.test", "*.example.org"]);
+    write_hosts(&mut writer, owners[1], "b", "blog", &["shop.test", "pay.example.org"]);
+    writer.commit();
+    let list_answers = || ["shop.test", "pay.example.org", "later.test"].map(|host| describe_answer(&reader, host));
+    writer.mute_owner_hosts(owners[1]);
+    write_hosts(&mut writer, owners[1], "c", "blog", &["later.test"]);
+    writer.commit();
+    assert_eq!(list_answers(), ["shop", "shop", "(unknown)"]);
+    let mut writer = Writer::reopen_anonymous(writer).unwrap();
+    assert_eq!(list_answers(), ["shop", "shop", "(unknown)"]);
+    writer.set_owner_confirmed(owners[1], true);
+    assert_eq!(list_answers(), ["(conflict)", "blog", "blog"]);
+}
+
 proptest! {
+    /// K1010 and K1021: neither the backlog nor the retained claims leave anything behind.
+    #[test]
+    fn index_reaches_the_stored_rows_after_gaps_and_pauses(steps in prop::collection::vec((0..14_u8, 0..2_usize, 0..4_usize, 0..4_usize, 0..8_u8), 1..200)) {
+        const HOSTS: [&str; 3] = ["a.test", "b.test", "c.test"];
+        let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+        let mut rows = BTreeMap::new();
+        for (kind, owner, id, app, mask) in steps {
+            let (owner, id, app) = (owners[owner], id.to_string(), ["web", "api", "db", "an-app-with-a-long-name"][app]);
+            let hosts = Vec::from_iter((0..3).filter(|index| mask >> index & 1 != 0).map(|index| HOSTS[index]));
+            match kind {
+                0..3 => {
+                    write_hosts(&mut writer, owner, &id, app, &hosts);
+                    rows.insert((owner.0, id), (app, hosts));
+                }
+                3..6 => {
+                    writer.delete_row(owner, &id);
+                    rows.remove(&(owner.0, id));
+                }
+                6 => writer.set_owner_gap(owner, mask > 1),
+                7 if mask < 2 => writer.mute_owner_hosts(owner),
+                7 => writer.set_owner_confirmed(owner, mask > 4),
+                8 => writer.set_host_index_paused(mask > 3),
+                9..13 => {
+                    writer.commit();
+                    match kind {
+                        9 => writer.release_closed_gaps(),
+                        10 if mask < 2 => writer = Writer::reopen_anonymous(writer).unwrap(),
+                        11 => _ = writer.run_maintenance(),
+                        _ => {}
+                    }
+                }
+                _ => {
+                    writer.commit();
+                    writer.set_host_index_paused(false);
+                    for &owner in &owners {
+                        writer.set_owner_gap(owner, false);
+                        writer.set_owner_confirmed(owner, true);
+                    }
+                    writer.release_closed_gaps();
+                    finish_maintenance(&mut writer);
+                    for host in HOSTS {
+                        let apps = BTreeSet::from_iter(rows.values().filter(|row| row.1.contains(&host)).map(|row| row.0));
+                        let expected = if apps.len() > 1 { "(conflict)" } else { apps.first().unwrap_or(&"(unknown)") };
+                        prop_assert_eq!(describe_answer(&reader, host), expected);
+                    }
+                }
+            }
+        }
+    }
+
     #[test]
     fn index_matches_the_stored_rows(steps in prop::collection::vec((0..10_u8, 0..12_usize, 0..3_usize, 0..16_u8), 1..200)) {
         const HOSTS: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
-use zroute_client::{ErrorBody, ErrorDetail, HostApp};
+use zroute_client::{ErrorDetail, HostApp};
 use zroute_table::HostMatch;
 
 use super::error::{ApiResult, quote_value};
@@ -21,6 +21,14 @@ pub(super) const PATH_PREFIX: &str = "/v1/hosts/";
 pub(super) struct HostParameters {
     /// Whether to return the last known answer, rather than 503, when it is stale.
     stale: Option<bool>,
+}
+
+/// An [`ErrorBody`](zroute_client::ErrorBody) for a host without an app, with the mark of [`HostApp::stale`].
+#[derive(Serialize)]
+struct UnresolvedHost {
+    error: ErrorDetail,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    stale: bool,
 }
 
 /// Writes the answer to `body` if the request needs no decoding, and the table can answer it.
@@ -54,7 +62,8 @@ fn write_host(state: &LookupState, host: &str, allows_stale: bool, body: &mut Ve
         HostMatch::Unknown => (StatusCode::NOT_FOUND, "unknown_host", "no row lists"),
         HostMatch::Conflict => (StatusCode::CONFLICT, "host_conflict", "rows of several apps list"),
     };
-    let error = ErrorDetail { code: code.into(), message: format!("{subject} the host {}", quote_value(host)) };
-    serde_json::to_writer(body, &ErrorBody { error }).expect(INFALLIBLE);
+    let suffix = if stale { ", but this answer is stale" } else { "" };
+    let error = ErrorDetail { code: code.into(), message: format!("{subject} the host {}{suffix}", quote_value(host)) };
+    serde_json::to_writer(body, &UnresolvedHost { error, stale }).expect(INFALLIBLE);
     Ok(status)
 }

@@ -182,7 +182,10 @@ impl<'a> Follower<'a> {
     async fn run_maintenance(&self) -> Infallible {
         let mut shrinking = crate::agent::TableShrinking::default();
         loop {
-            let error = self.replica.borrow_mut().maintain_table().err();
+            while self.replica.borrow_mut().run_maintenance() {
+                tokio::task::yield_now().await;
+            }
+            let error = self.replica.borrow_mut().restore_table_path().err();
             self.set_warning(
                 TABLE_TOPIC,
                 error.map(|error| format!("cannot recreate the deleted table file: {error}")),

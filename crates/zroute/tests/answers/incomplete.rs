@@ -56,6 +56,35 @@ fn owner_with_an_empty_disk_whose_rows_do_not_fit_becomes_ready_and_stays_routed
     });
 }
 
+/// U10.
+#[test]
+fn owner_whose_logged_rows_do_not_fit_starts_and_deletes_them() {
+    run_with_small_tmpfs("24m", async |fleet, table_path| {
+        let [peer, _, owner] = fleet.get_agents() else { unreachable!() };
+        write_rows(owner, "own", 20_000, 200).await?;
+        peer.client.put_instance(&create_row("other", "other", State::Running)).await?;
+        owner.kill()?;
+        fs::remove_file(&table_path)?;
+        fs::write(table_path.with_file_name("filler"), vec![1; 21 << 20])?;
+        // The second start continues in the table of the first.
+        for _ in 0..2 {
+            owner.restart(Disk::Current)?;
+            owner.wait_until_ready(STEP_TIMEOUT).await?;
+            let proxy = Proxy::open(&table_path)?;
+            proxy.wait_for_answer("other", Answer::fresh(&["other"])).await?;
+            assert_eq!(proxy.look_up("own-0"), Answer::stale(&[]));
+        }
+        let deletes = Vec::from_iter((1..20_000).map(|index| Change::Delete { id: format!("own-{index}") }));
+        owner.client.commit_transaction(&deletes).await?;
+        for path in [&table_path, &peer.table_path] {
+            let proxy = Proxy::open(path)?;
+            proxy.wait_for_answer("own-0", Answer::fresh(&["own-0"])).await?;
+            proxy.wait_for_answer("own-1", Answer::fresh(&[])).await?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn full_tmpfs_masks_only_the_owner_that_does_not_fit_and_applies_its_stops() {
     run_with_small_tmpfs("4m", async |fleet, table_path| {

@@ -22,7 +22,7 @@ use self::unrouted::UnroutedRows;
 use self::version_order::VersionOrders;
 use super::{
     heap::Heap,
-    hosts::RecordChange,
+    hosts::{ClaimKind, RecordChange},
     id_index::{IdIndex, Position},
     templates::Templates,
     trie::Toggle,
@@ -45,9 +45,10 @@ pub(super) struct Owner {
     pub(super) record_word_count: usize,
     /// The number of the owner's rows in the tries of routes.
     pub(super) route_count: u32,
-    /// The number of the owner's rows in the host index.
-    host_row_count: u32,
-    are_hosts_confirmed: bool,
+    /// See [`Writer::get_owner_host_bytes`](crate::Writer::get_owner_host_bytes).
+    pub(super) host_byte_count: usize,
+    /// It is `None` while the owner's hosts are muted.
+    claim_kind: Option<ClaimKind>,
     /// The offsets of the owner's records, by the hash of their ID.
     records: IdIndex,
 }
@@ -83,6 +84,8 @@ pub(super) struct RowStore {
     pub(super) replaced_records: Vec<(usize, RecordHeader)>,
     /// The uncommitted changes to the host index.
     pub(super) host_changes: Vec<RecordChange>,
+    /// The sum of [`Owner::host_byte_count`].
+    pub(super) host_byte_count: usize,
     pub(super) app_runs: AppRuns,
     pub(super) templates: Templates,
     pub(super) unrouted_rows: UnroutedRows,
@@ -149,8 +152,8 @@ impl RowStore {
             region,
             record_word_count: 0,
             route_count: 0,
-            host_row_count: 0,
-            are_hosts_confirmed: true,
+            host_byte_count: 0,
+            claim_kind: Some(ClaimKind::Confirmed),
             records: IdIndex::default(),
         });
     }

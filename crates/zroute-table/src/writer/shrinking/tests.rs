@@ -1,13 +1,16 @@
 use std::{
     collections::BTreeMap,
     fs,
+    os::unix::fs::PermissionsExt,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
 
 use super::Shrinking;
-use crate::{MetadataParts, OwnerIndex, OwnerVisibility, Reader, Row, Standing, State, Withdrawal, Writer};
+use crate::{
+    MetadataParts, OwnerIndex, OwnerVisibility, Reader, Row, Standing, State, Withdrawal, Writer, shared_memory::Memory,
+};
 
 const TEMPORARY_ROW_COUNT: usize = 60_000;
 /// One of this many rows outlives the temporary ones.
@@ -154,4 +157,21 @@ fn table_stays_in_its_file_if_the_new_one_cannot_replace_it() {
     writer.renew_freshness();
     assert!(reader.is_fresh());
     assert_eq!(describe_table(&writer, &reader), expected);
+}
+
+/// K1025.
+#[test]
+fn table_shrinks_only_without_a_pinning_reader_and_keeps_its_mode() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table");
+    let mut writer = create_oversized_table(&path);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o604)).unwrap();
+    let memory = Memory::map_read_only(fs::File::open(&path).unwrap()).unwrap();
+    memory.pin_file();
+    while writer.shrink_file().unwrap().is_some() {}
+    assert!(writer.is_oversized());
+    drop(memory);
+    while writer.shrink_file().unwrap().is_some() {}
+    assert!(!writer.is_oversized());
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o604);
 }

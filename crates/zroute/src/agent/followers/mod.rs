@@ -26,12 +26,18 @@ struct OwnerSummary {
     flags: OwnerFlags,
     /// The withdrawal of a masked owner's row is not captured.
     withdrawal_count: usize,
+    /// Followers get no rows of such an owner, since those would claim hosts there.
+    is_muted: bool,
 }
 
 impl OwnerSummary {
     fn new(table: &Writer, member: &MemberView<'_>) -> Self {
         let withdrawal_count = member.withdrawn_dots.map_or(0, |dots| dots.len());
-        Self { flags: OwnerFlags::load(table, member.index), withdrawal_count }
+        Self {
+            flags: OwnerFlags::load(table, member.index),
+            withdrawal_count,
+            is_muted: table.are_owner_hosts_muted(member.index),
+        }
     }
 }
 
@@ -127,8 +133,11 @@ impl Publisher {
                 continue;
             };
             let (head, summary) = (create_head(table, &member), OwnerSummary::new(table, &member));
-            let previous_count = self.owners.insert(id, summary).map(|previous| previous.withdrawal_count);
-            match rows.filter(|_| previous_count.is_some_and(|count| [0, count].contains(&summary.withdrawal_count))) {
+            let is_continued = self.owners.insert(id, summary).is_some_and(|previous| {
+                [0, previous.withdrawal_count].contains(&summary.withdrawal_count)
+                    && previous.is_muted == summary.is_muted
+            });
+            match if summary.is_muted { Some(Vec::new()) } else { rows }.filter(|_| is_continued) {
                 Some(rows) => append_frame(&mut frames, &Message::Changes { head, rows: &rows }),
                 None => append_frame(&mut frames, &Message::OmittedChanges(head)),
             }
@@ -145,7 +154,10 @@ impl Publisher {
 fn encode_page(node: &Node, id: NodeId, known_rows: &KnownRows) -> Vec<u8> {
     let Some(member) = node.get_member(id) else { return encode_frame(&Message::Absent(id)) };
     let (mut rows, mut row_dots) = (Vec::new(), Vec::new());
-    for row in node.table().iter_rows(member.index).filter(|row| row.standing != Standing::Removed) {
+    let is_muted = node.table().are_owner_hosts_muted(member.index);
+    for row in
+        node.table().iter_rows(member.index).take_while(|_| !is_muted).filter(|row| row.standing != Standing::Removed)
+    {
         if rows.len() >= PAGE_BYTES {
             return encode_frame(&Message::Page { owner: id, rows: &rows });
         }

@@ -347,9 +347,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Frees the space of replaced rows, and recreates the table's file if it was deleted.
-    pub(super) fn maintain_table(&mut self) -> std::io::Result<bool> {
-        while self.table.run_maintenance() {}
+    /// Does one step of the table's deferred work. Returns whether more remains.
+    pub(super) fn run_maintenance(&mut self) -> bool {
+        self.table.run_maintenance()
+    }
+
+    /// Recreates the table's file if it was deleted.
+    pub(super) fn restore_table_path(&mut self) -> std::io::Result<bool> {
         self.table.restore_path()
     }
 
