@@ -49,7 +49,7 @@ pub use data::actor::{Actor, InvalidActor, MAX_ACTOR_BYTES};
 pub use data::change::{Change, Content, InvalidChange};
 pub use data::change_history::{ChangeRecorder, HistoryChange, HistoryEntries, HistoryEntry};
 pub use data::change_pieces::ChangePiece;
-pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert};
+pub use data::change_set::{ChangeSet, ChangeSetBuilder, Upsert, check_address_is_specified};
 pub use data::health::{Check, CheckFailure, Health, MAX_CHECK_INTERVAL_SECONDS, MAX_TTL_SECONDS};
 pub use data::label::{InvalidLabel, NodeId, parse_label, parse_region};
 pub use data::page::{Page, PageRequest};

@@ -7,7 +7,7 @@ Got: exit status 2.
 --control has the null in `metadata`.
 """
 
-# case: open K1079
+# case: fixed K1079
 
 import json
 

@@ -7,7 +7,7 @@ Expected: exit status 2 with the entry's line, and no row.
 Got: exit status 4 without a line, and the rows of the first four transactions are routed.
 """
 
-# case: open K1038
+# case: fixed K1038
 
 import json
 

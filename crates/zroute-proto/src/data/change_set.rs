@@ -119,9 +119,9 @@ pub struct Upsert<'a, M = BTreeMap<String, String>> {
 
 /// Refuses an address that would make each proxy connect to its own host.
 ///
-/// It is not a rule of [`validate_changes`], because logs of release 0.1.0 may hold such rows. The owner lets a client
+/// It is not a rule of `validate_changes`, because logs of release 0.1.0 may hold such rows. The owner lets a client
 /// drain or stop one of those.
-pub(crate) fn check_address_is_specified(index: usize, address: SocketAddr) -> Result<(), InvalidChange> {
+pub fn check_address_is_specified(index: usize, address: SocketAddr) -> Result<(), InvalidChange> {
     if address.ip().to_canonical().is_unspecified() {
         let problem = "expected the IP address at which proxies reach the instance, not an unspecified one";
         return Err(InvalidChange::new(index, "address", address, problem));

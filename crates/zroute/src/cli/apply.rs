@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use clap::{Args, ValueHint};
 use zroute_client::{Change, InstanceFilter};
+use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
 
 use super::change_file::{Mode, parse_changes};
 use super::error::Error;
@@ -20,6 +21,8 @@ use crate::api::MAX_BODY_BYTES;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 /// The size of each body in a series.
 const MAX_BATCH_BYTES: usize = MAX_BODY_BYTES / 4;
+/// A batch of rows and one of deletes fit in one transaction.
+const MAX_BATCH_ENTRIES: usize = MAX_TRANSACTION_CHANGES / 2;
 /// The bytes of a body besides its entries.
 const ENVELOPE_BYTES: usize = r#"{"instances":[]}"#.len();
 
@@ -57,11 +60,12 @@ impl EncodedEntries {
         self.end_offsets.push(self.bytes.len());
     }
 
-    /// Returns the entries in parts of at most [`MAX_BATCH_BYTES`].
+    /// Returns the entries in parts of at most [`MAX_BATCH_BYTES`] and [`MAX_BATCH_ENTRIES`].
     fn iter_batches(&self) -> impl Iterator<Item = &[u8]> {
-        let mut start = 0;
+        let (mut start, mut entry_count) = (0, 0);
         std::iter::from_fn(move || {
-            let entry_count = self.end_offsets.partition_point(|end| *end <= start + MAX_BATCH_BYTES);
+            let fitting_count = self.end_offsets.partition_point(|end| *end <= start + MAX_BATCH_BYTES);
+            entry_count = fitting_count.min(entry_count + MAX_BATCH_ENTRIES);
             let end = self.end_offsets[..entry_count].last().copied().filter(|end| *end > start)?;
             Some(&self.bytes[std::mem::replace(&mut start, end)..end])
         })
@@ -129,34 +133,43 @@ async fn list_own_ids(session: &Session, node: &str) -> Result<HashSet<String>, 
 
 /// Returns the version of the last transaction, and the number of transactions.
 ///
-/// The `deletes` come last, so that an app whose instances are replaced always has a route, unless a quota needs them earlier.
+/// The `deletes` come last, so that an app whose instances are replaced always has a route. Where a quota needs some
+/// earlier, they join the transaction that needs them, so none is stored without new rows.
 async fn commit_batches(
     session: &Session,
     entries: &EncodedEntries,
     deletes: &EncodedEntries,
 ) -> Result<(u64, usize), Error> {
-    let mut batches = VecDeque::from_iter(entries.iter_batches().chain(deletes.iter_batches()));
-    let (mut version, mut dropped_count, batch_count) = (0, 0, batches.len());
-    let mut postponed_count = deletes.iter_batches().count();
-    while let Some(batch) = batches.front() {
-        let stored_count = batch_count - batches.len();
-        version = match session.client.commit_json(create_body("changes", batch)).await {
+    let mut entry_batches = VecDeque::from_iter(entries.iter_batches());
+    let mut delete_batches = VecDeque::from_iter(deletes.iter_batches());
+    let (mut version, mut dropped_count, mut stored_count) = (0, 0, 0);
+    let commit_batch = async |batch: &[u8]| session.client.commit_json(create_body("changes", batch)).await;
+    loop {
+        let has_entries = !entry_batches.is_empty();
+        let Some(batch) = entry_batches.pop_front().or_else(|| delete_batches.pop_front()) else { break };
+        let mut result = commit_batch(batch).await;
+        if has_entries
+            && matches!(&result, Err(zroute_client::Error::Api { code, .. }) if code == "over_quota")
+            && let Some(delete_batch) = delete_batches.pop_front()
+        {
+            result = commit_batch(&[batch, delete_batch].concat()).await;
+        }
+        version = match result {
             Ok(version) => version,
             // The stops of later batches must take effect too.
             Err(zroute_client::Error::MetadataDropped { version, row_count }) => {
                 dropped_count += row_count;
                 version
             }
-            Err(error) if error.get_status() == Some(507) && (1..batches.len()).contains(&postponed_count) => {
-                batches.rotate_right(std::mem::take(&mut postponed_count));
-                continue;
+            Err(cause) => {
+                let batch_count = stored_count + 1 + entry_batches.len() + delete_batches.len();
+                return Err(Error::PartlyApplied { stored_count, batch_count, cause });
             }
-            Err(cause) => return Err(Error::PartlyApplied { stored_count, batch_count, cause }),
         };
-        batches.pop_front();
+        stored_count += 1;
     }
     match dropped_count {
-        0 => Ok((version, batch_count)),
+        0 => Ok((version, stored_count)),
         row_count => Err(zroute_client::Error::MetadataDropped { version, row_count }.into()),
     }
 }

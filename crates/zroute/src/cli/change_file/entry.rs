@@ -108,18 +108,14 @@ impl<'a> Entry<'a> {
     }
 
     fn parse_ports(&self, field: &RawValue) -> Result<BTreeMap<String, u16>, ParseError> {
-        let ports = parse_ports(field).and_then(collect_ports);
+        let ports =
+            parse_ports(normalize_object(field, str::to_owned).as_deref().unwrap_or(field)).and_then(collect_ports);
         ports.map_err(|cause| self.source.create_error(field, cause))
     }
 
     /// Parses `field` as the API does, but with names in any letter case and with `null` for an absent value.
     fn parse_check(&self, field: &'a RawValue) -> Result<Check, ParseError> {
-        let normalized = serde_json::from_str(field.get()).and_then(|Fields(fields)| {
-            let fields = fields.into_iter().filter(|(_, value)| value.get() != "null");
-            let mut serializer = serde_json::Serializer::new(Vec::new());
-            serializer.collect_map(fields.map(|(name, value)| (name.to_ascii_lowercase(), value)))?;
-            serde_json::from_slice::<Box<RawValue>>(&serializer.into_inner())
-        });
+        let normalized = normalize_object(field, str::to_ascii_lowercase);
         parse_check(normalized.as_deref().unwrap_or(field)).map_err(|cause| self.source.create_error(field, cause))
     }
 
@@ -139,6 +135,15 @@ impl<'a> Entry<'a> {
             check: self.find_field("check").map(|field| self.parse_check(field)).transpose()?,
         })
     }
+}
+
+/// Returns `object` without its `null` fields, and with `map_name` applied to the others. Fails for any other value.
+fn normalize_object(object: &RawValue, map_name: fn(&str) -> String) -> serde_json::Result<Box<RawValue>> {
+    let Fields(fields) = serde_json::from_str(object.get())?;
+    let fields = fields.into_iter().filter(|(_, value)| value.get() != "null");
+    let mut serializer = serde_json::Serializer::new(Vec::new());
+    serializer.collect_map(fields.map(|(name, value)| (map_name(&name), value)))?;
+    serde_json::from_slice(&serializer.into_inner())
 }
 
 /// Parses one entry for the agent of `node`. An entry without `op` is an upsert.

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use zroute_client::{Change, Row};
 use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
-use zroute_proto::{ChangeSetBuilder, InvalidChange, Upsert};
+use zroute_proto::{ChangeSetBuilder, InvalidChange, Upsert, check_address_is_specified};
 use zroute_table::State;
 
 use crate::api::borrow_check;
@@ -148,6 +148,7 @@ pub(super) fn parse_changes(
 fn push_row(builder: &mut ChangeSetBuilder, row: &Row) -> Result<(), InvalidChange> {
     let &Row { ref id, ref app, address, state, weight, ref metadata, ref hosts, ref ports, ttl_seconds, ref check } =
         row;
+    check_address_is_specified(0, address)?;
     let (state, check) = (State::ALL[state as usize], check.as_ref().map(borrow_check));
     let hosts = &Vec::from_iter(hosts.iter().map(Into::into));
     let ports = &Vec::from_iter(ports.iter().map(|(name, number)| (name.into(), *number)));

@@ -102,3 +102,21 @@ fn errors_name_the_line_and_the_cause() {
     }
     assert_eq!(parse_text(b"[\n\"caf\xe9\"]").unwrap_err(), "line 2: invalid UTF-8; save the file as UTF-8");
 }
+
+/// K1079.
+#[test]
+fn null_port_is_absent() {
+    let add_ports = |ports| ROW.replace('}', &format!(r#", "ports": {ports}}}"#));
+    let expected = parse_text(add_ports(r#"{"grpc": 9000}"#)).unwrap();
+    assert_eq!(parse_text(add_ports(r#"{"grpc": 9000, "admin": null}"#)), Ok(expected));
+}
+
+/// K1038.
+#[test]
+fn unspecified_address_is_refused_with_its_line_in_every_state() {
+    for state in ["starting", "running", "draining", "stopped", "suspended"] {
+        let row = ROW.replace("10.0.0.1", "0.0.0.0").replace("running", state);
+        let error = parse_text(format!("{DELETE}\n{row}")).unwrap_err();
+        assert!(error.starts_with(r#"line 2: address "0.0.0.0:80" is invalid"#), "{state}: {error}");
+    }
+}
