@@ -105,9 +105,9 @@ pub(crate) fn parse_name<'a>(name: &Name, buffer: &'a mut String) -> ParsedName<
     classify_labels(&reversed_labels[..label_count])
 }
 
-/// Returns how many leading labels of `name` belong to the prefix `_PORT._tcp` or `_tcp`.
+/// Returns how many leading labels of `name` belong to the prefix `_PORT._tcp` or `_tcp`. PORT may be `tcp`.
 fn count_service_labels(name: &Name) -> usize {
-    name.iter().take(2).position(|label| label.eq_ignore_ascii_case(b"_tcp")).map_or(0, |index| index + 1)
+    name.iter().take(2).rposition(|label| label.eq_ignore_ascii_case(b"_tcp")).map_or(0, |index| index + 1)
 }
 
 /// Returns the bytes of `label`, with `new` for `old` at the first and the last index.

@@ -43,6 +43,13 @@ type Body = Either<Incoming, Full<Bytes>>;
 /// A response that the proxy generates itself.
 struct Failure(StatusCode, String);
 
+/// The instances that one request has tried.
+#[derive(Default)]
+struct FailedInstances {
+    routes: Vec<Route>,
+    starts: Vec<Route>,
+}
+
 pub(crate) struct Proxy {
     table: Reader,
     policy: Policy,
@@ -75,17 +82,11 @@ impl Proxy {
         let request = buffer_request(request).await?;
         let app = &self.find_app(get_host(request.headers()))?;
         let (selection, random) = (self.policy.create_selection(request.headers()), rand::random());
-        let (mut failed_routes, mut failed_starts) = (Vec::new(), Vec::new());
+        let mut failures = FailedInstances::default();
         let mut failure = Failure(StatusCode::SERVICE_UNAVAILABLE, format!("app {app:?} has no routable instance"));
         // Each attempt reads the table again, so a retry never goes to an instance that has stopped meanwhile.
-        while failed_routes.len() < MAX_ATTEMPTS {
-            let pick_route = || self.check_staleness(self.table.pick_selected(app, &selection, random, &failed_routes));
-            let mut picked = pick_route()?;
-            if picked.0.is_none() {
-                self.wake_app(app, &mut failed_starts).await?;
-                picked = pick_route()?;
-            }
-            let (Some(route), is_stale) = picked else { break };
+        for _ in 0..MAX_ATTEMPTS {
+            let (Some(route), is_stale) = self.find_route(app, &selection, random, &mut failures).await? else { break };
             let result = timeout(MESSAGE_TIMEOUT, self.client.request(address_request(&request, app, &route)?)).await;
             match result
                 .map_err(|_| Failure(StatusCode::GATEWAY_TIMEOUT, format!("instance {} timed out", route.id())))?
@@ -103,17 +104,17 @@ impl Proxy {
                     if !error.is_connect() && !request.method().is_idempotent() {
                         break;
                     }
-                    failed_routes.push(route);
+                    failures.routes.push(route);
                 }
             }
         }
         Err(failure)
     }
 
-    /// The proxy's own names come first, so that no row can take another app's.
+    /// Returns the app in lower case. The proxy's own names come first, so that no row can take another app's.
     fn find_app(&self, host: &str) -> Result<String, Failure> {
         if let Some(app) = get_app(host, self.policy.domain.as_deref()) {
-            return Ok(app.to_owned());
+            return Ok(app.to_ascii_lowercase());
         }
         match self.check_staleness(self.table.resolve_host(host))? {
             (HostMatch::App(app), _) => Ok(app.to_string()),
@@ -128,28 +129,77 @@ impl Proxy {
         }
     }
 
-    /// Starts an instance of `app` that is not in `failed_starts`, if it has one, and waits for a route.
-    async fn wake_app(&self, app: &str, failed_starts: &mut Vec<Route>) -> Result<(), Failure> {
-        let Some(url) = &self.policy.start_url else { return Ok(()) };
+    /// Picks a route, for which it may have to start an instance. Returns also whether the answer is stale.
+    async fn find_route(
+        &self,
+        app: &str,
+        selection: &Selection<'_>,
+        random: u64,
+        failures: &mut FailedInstances,
+    ) -> Result<(Option<Route>, bool), Failure> {
+        let pick_route = |selection, failures: &FailedInstances| {
+            self.check_staleness(self.table.pick_selected(app, selection, random, &failures.routes))
+        };
+        let Some(url) = &self.policy.start_url else { return pick_route(selection, failures) };
+        // Each side of a split sleeps and wakes by itself, or the first to wake would get all requests.
+        let side = selection.restrict_to_side(app, random);
+        match self.table.pick_selected(app, &side, random, &failures.routes) {
+            Ok(route @ Some(_)) => return Ok((route, false)),
+            Err(LookupError::Stale(Some(_))) => return pick_route(selection, failures),
+            _ => {}
+        }
+        // The other instances may stand in for a canary that is starting, but not the reverse.
+        let is_canary = side.split.is_some_and(|split| split.percent > 0);
+        self.wake_app(url, app, &side, if is_canary { selection } else { &side }, failures).await;
+        if selection.split.is_some() && pick_route(selection, failures)?.0.is_none() {
+            self.wake_app(url, app, selection, selection, failures).await;
+        }
+        pick_route(selection, failures)
+    }
+
+    /// Starts an instance that `candidates` admits, if `app` has one, and waits until `awaited` admits a route.
+    async fn wake_app(
+        &self,
+        url: &str,
+        app: &str,
+        candidates: &Selection<'_>,
+        awaited: &Selection<'_>,
+        failures: &mut FailedInstances,
+    ) {
         // With the app as the key, all proxies of a region choose the same instance.
-        while failed_starts.len() < MAX_ATTEMPTS
-            && let (Some(instance), _) = self.check_staleness(self.table.pick_startable(app, app, failed_starts))?
+        let mut startable = candidates.with_startable().with_key(app).with_min_routes(0);
+        startable.avoid_overdue = false;
+        while failures.starts.len() < MAX_ATTEMPTS
+            && let Ok((Some(instance), _)) =
+                self.check_staleness(self.table.pick_selected(app, &startable, 0, &failures.starts))
         {
+            // It may have refused this request because it was being suspended.
+            failures.routes.retain(|route| (route.node(), route.id()) != (instance.node(), instance.id()));
             let start = async {
                 if instance.state == State::Suspended {
                     let url = url.replace("{node}", instance.node()).replace("{id}", instance.id());
                     let request = Request::post(url).body(Full::default()).ok()?;
                     self.client.request(request).await.ok().filter(|response| response.status().is_success())?;
                 }
-                self.table.wait_for_route_async(app, &Selection::default()).await;
+                self.wait_for_route(app, awaited, &failures.routes).await;
                 Some(())
             };
             if let Ok(Some(())) = timeout(START_TIMEOUT, start).await {
                 break;
             }
-            failed_starts.push(instance);
+            failures.starts.push(instance);
         }
-        Ok(())
+    }
+
+    /// Like [`Reader::wait_for_route_async`], but a route in `excluded` does not end the wait.
+    async fn wait_for_route(&self, app: &str, selection: &Selection<'_>, excluded: &[Route]) {
+        loop {
+            let change = self.table.watch_app(app);
+            if let Ok((Some(_), _)) = self.check_staleness(self.table.pick_selected(app, selection, 0, excluded)) {
+                return;
+            }
+            change.await;
+        }
     }
 
     /// Returns the answer of a lookup, and whether it is stale.

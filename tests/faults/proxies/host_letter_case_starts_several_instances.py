@@ -8,7 +8,7 @@ Got: several, because the key of the pick is the name as the client has spelled 
 --control spells all four in lower case.
 """
 
-# case: open K1063
+# case: fixed K1063
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -8,7 +8,7 @@ Got: 502 within milliseconds. The wait ends at once, because it counts the faile
 --control stops the row of the instance that has exited.
 """
 
-# case: open K1062
+# case: fixed K1062
 
 from connectors_support import get_address, start_backend
 from example_proxy import START_URL, send_proxy_request, start_example_proxy, start_orchestrator

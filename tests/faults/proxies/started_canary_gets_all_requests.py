@@ -9,7 +9,8 @@ Got: the proxy starts only v2. It is then a route, so v1 is never started and v2
 --control leaves both instances running.
 """
 
-# case: open K1061
+# case: fixed K1061
+# case: fixed K1061 -- --zero
 
 import sys
 

@@ -98,7 +98,7 @@ impl LastKnownReader {
         Query { scope, limit, .. }: Query<'_>,
         buffer: &mut InstanceBuffer,
     ) -> Result<Freshness, LookupError<()>> {
-        let selection = Selection::default().with_port(port).with_key(&self.order_key);
+        let selection = Selection::default().with_port(port).with_unweighted_key(&self.order_key);
         self.run_lookup(|| {
             let result = self.table.search_into(app, &selection, (scope, limit), usize::MAX, buffer);
             result.unwrap_or(Err(LookupError::Corrupt))

@@ -96,6 +96,20 @@ fn split_holds_wherever_the_canary_runs_and_whatever_its_weight() {
     }
 }
 
+/// K1061.
+#[test]
+fn restricted_selection_keeps_its_side_and_has_no_fallback() {
+    let canary = TestRow { is_canary: true, ..TestRow::new(2) };
+    let (_writer, reader, _) = create_table(4, &[canary, TestRow::new(0)]);
+    let (_canary_writer, canary_reader, _) = create_table(4, &[canary]);
+    let selection = Selection::default().with_split("release", "v2", 50);
+    for random in 0..200 {
+        let (side, expected) = (selection.restrict_to_side("Web", random), pick_index(&reader, selection, random));
+        assert_eq!(pick_index(&reader, side.with_key("web"), 0), expected);
+        assert_eq!(pick_route(&canary_reader, side, random, &[]).is_some(), expected == 0);
+    }
+}
+
 #[test]
 fn key_stays_with_the_canary_while_its_share_rises() {
     let (_writer, reader, _) = create_table(4, &[TestRow { is_canary: true, ..TestRow::new(2) }, TestRow::new(0)]);

@@ -5,7 +5,7 @@ mod ranking;
 mod search;
 mod text_batch;
 
-use self::search::Search;
+use self::search::{Search, choose_side, compute_seed};
 use super::{
     InstanceBuffer, MAX_EXCLUDED_ROUTES, Query, Reader, Route, Scope, attach_answer,
     buffer::{AnswerOwner, Item},
@@ -72,6 +72,10 @@ pub struct Selection<'a> {
     /// With up to 256 admitted instances in the region, a change moves only the keys to or from the changed instance.
     /// With more it moves up to twice as many, and between 256 and 1,024 instances a further 0.13% of the keys.
     pub key: Option<&'a [u8]>,
+    /// See [`Self::restrict_to_side`].
+    is_side_required: bool,
+    /// See [`Self::with_unweighted_key`].
+    is_unweighted: bool,
 }
 
 impl<'a> Selection<'a> {
@@ -123,6 +127,23 @@ impl<'a> Selection<'a> {
     /// Sets [`Self::key`].
     pub fn with_key(self, key: &'a (impl AsRef<[u8]> + ?Sized)) -> Self {
         Self { key: Some(key.as_ref()), ..self }
+    }
+
+    /// Sets [`Self::key`], with an order that ignores the weights. That suits a subset whose reader applies them.
+    pub(super) fn with_unweighted_key(self, key: &'a [u8]) -> Self {
+        Self { is_unweighted: true, ..self.with_key(key) }
+    }
+
+    /// Admits only the side of [`Self::split`] that a pick of `app` with `random` chooses, also under another key. The
+    /// percentage becomes 100 for the side with the entry, and 0 for the other. Without a split, nothing changes.
+    pub fn restrict_to_side(self, app: &str, random: u64) -> Self {
+        let Some(split) = self.split else { return self };
+        let has_entry = choose_side(split, compute_seed(self.key, fold_case(app, &mut None), random)).has_entry;
+        Self {
+            split: Some(Split { percent: if has_entry { 100 } else { 0 }, ..split }),
+            is_side_required: true,
+            ..self
+        }
     }
 
     /// Returns whether it sets more than [`Self::region`].

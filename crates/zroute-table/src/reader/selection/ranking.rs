@@ -151,6 +151,8 @@ pub(super) struct Ranking<'a> {
     pub(super) scratch: &'a mut Scratch,
     pub(super) seed: u64,
     pub(super) is_keyed: bool,
+    /// False only with a key. Every row then counts as having the weight 1.
+    pub(super) is_weighted: bool,
     /// The rows and owners that may still be examined.
     pub(super) visit_budget: usize,
 }
@@ -286,7 +288,9 @@ impl<'a> Ranking<'a> {
             } else {
                 mix_bits(!self.seed ^ u64::from(subtree.owner))
             };
-            let bound = if is_shifted { compute_score(owner_hash, subtree.total.get_weight()) } else { 0.0 };
+            let weight =
+                if self.is_weighted { subtree.total.get_weight() } else { subtree.total.get_row_count() as u64 };
+            let bound = if is_shifted { compute_score(owner_hash, weight) } else { 0.0 };
             queue.push(Reverse((bound.to_bits(), index, owner_hash)));
         }
         while let Some(Reverse((bound, index, owner_hash))) = self.scratch.queue.pop()
@@ -430,9 +434,10 @@ impl<'a> Ranking<'a> {
             (entries, entry_count) = (&matches[..], matches.len());
         }
         let (owner_hash, mut cutoff) = (scan.owner_hash, Cutoff::new(group_rows.get_admission_limit(scan.limit)));
+        let max_weight = if self.is_weighted { u64::MAX } else { 1 };
         // Returns the next cutoff.
         let mut admit_row = |scan: &mut GroupScan<'_>, entry: Entry, hash| {
-            let score = compute_score(hash, entry.get_weight());
+            let score = compute_score(hash, entry.get_weight().min(max_weight));
             scan.lowest_score = scan.lowest_score.min(score);
             if filter.matches_row(Record::load(words, entry.get_offset())?, metadata)? {
                 group_rows.insert_row(score, entry, scan.limit);
@@ -447,7 +452,7 @@ impl<'a> Ranking<'a> {
                 while let Some((rows, bytes)) = texts.copy_next_texts(words)? {
                     for row in rows {
                         let hash = xxh3_64_with_seed(&bytes[row.get_range()], owner_hash);
-                        if cutoff.may_admit(hash, row.entry.get_weight()) {
+                        if cutoff.may_admit(hash, row.entry.get_weight().min(max_weight)) {
                             cutoff = admit_row(scan, row.entry, hash)?;
                         }
                     }

@@ -126,17 +126,6 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// Returns a hash of the key, or of the random value.
-    fn compute_seed(&self) -> u64 {
-        self.selection.key.map_or_else(|| mix_bits(self.random), |key| xxh3_64_with_seed(key, xxh3_64(self.app)))
-    }
-
-    /// Returns the side for `seed`. A key stays on the side of the entry when the percentage rises.
-    fn choose_side(Split { key, value, percent }: Split<'a>, seed: u64) -> Side<'a> {
-        let hash = xxh3_64_with_seed(value.as_bytes(), xxh3_64_with_seed(key.as_bytes(), seed));
-        Side { key, value, has_entry: reduce_to_range(hash, 100) < percent.into() }
-    }
-
     /// Returns `None` if no row matches.
     fn search_sides(
         &self,
@@ -144,15 +133,18 @@ impl<'a> Search<'a> {
         scratch: &mut Scratch,
         handle_row: &mut RowHandler<'_>,
     ) -> ReadResult<Option<Outcome>> {
-        let (seed, is_keyed) = (self.compute_seed(), self.selection.key.is_some());
-        let side = self.selection.split.map(|split| Self::choose_side(split, seed));
+        let (seed, is_keyed) = (compute_seed(self.selection.key, self.app, self.random), self.selection.key.is_some());
+        let side = self.selection.split.map(|split| choose_side(split, seed));
         let Some(filter) = RowFilter::new(self.selection, side, self.excluded) else { return Ok(None) };
         // A caller may pass the same `random` again, and it has already selected the excluded routes.
         let seed = if is_keyed { seed } else { seed ^ (self.excluded.len() as u64) << 56 };
         let (snapshot, visit_budget) = (regions.snapshot, self.max_visit_count);
-        let mut ranking = Ranking { snapshot, filter, scratch, seed, is_keyed, visit_budget };
+        let is_weighted = !self.selection.is_unweighted;
+        let mut ranking = Ranking { snapshot, filter, scratch, seed, is_keyed, is_weighted, visit_budget };
         match self.search_pools(regions, &mut ranking, handle_row)? {
-            None if ranking.filter.switch_side() => self.search_pools(regions, &mut ranking, handle_row),
+            None if !self.selection.is_side_required && ranking.filter.switch_side() => {
+                self.search_pools(regions, &mut ranking, handle_row)
+            }
             outcome => Ok(outcome),
         }
     }
@@ -210,4 +202,15 @@ impl<'a> Search<'a> {
         }
         Ok((row_count > 0).then_some(Outcome::Found))
     }
+}
+
+/// Returns a hash of the key, or of the random value. `app` is in lower case.
+pub(super) fn compute_seed(key: Option<&[u8]>, app: &[u8], random: u64) -> u64 {
+    key.map_or_else(|| mix_bits(random), |key| xxh3_64_with_seed(key, xxh3_64(app)))
+}
+
+/// Returns the side for `seed`. A key stays on the side of the entry when the percentage rises.
+pub(super) fn choose_side(Split { key, value, percent }: Split<'_>, seed: u64) -> Side<'_> {
+    let hash = xxh3_64_with_seed(value.as_bytes(), xxh3_64_with_seed(key.as_bytes(), seed));
+    Side { key, value, has_entry: reduce_to_range(hash, 100) < percent.into() }
 }
