@@ -19,7 +19,7 @@ Reading the code showed three more ways to the same loss:
 | The table could not grow for a restored owner, which was skipped | That process keeps the oldest file, and the next start reads it again |
 | A failed `stat` made the newest file count as empty, and frames followed its torn tail | Only a size of 0 is empty |
 
-An `identity.json` that could not be read was also replaced. Now only an invalid one is.
+An `identity.json` that could not be read was also replaced. Now only an invalid one is. The test that fails each system call found the same for `quarantine.json`.
 
 **Options.** Running without the files and keeping them would keep the server available. But it would tell a recovering owner that it holds nothing,
 and that owner would route its stopped rows. Renaming the files after a panic has the same result.

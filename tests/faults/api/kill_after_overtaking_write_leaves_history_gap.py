@@ -7,7 +7,7 @@ Expected: a revert to the version before the transaction succeeds.
 Got: 409 `history_too_short`, for every earlier version.
 """
 
-# case: open K1032
+# case: fixed K1032
 
 import http.client
 import json

@@ -8,7 +8,7 @@ Expected: a gap and 409 `history_too_short`, as in the control.
 Got: no gap, and `Reverted 0 instances` with exit status 0. The stop returns with the peer.
 """
 
-# case: open K1036
+# case: fixed K1036
 
 import time
 

@@ -8,7 +8,7 @@ Got: 200 without a change, so the row stays deleted.
 --control leaves the clock alone.
 """
 
-# case: open-strict K902
+# case: fixed K902
 
 from disks import replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until

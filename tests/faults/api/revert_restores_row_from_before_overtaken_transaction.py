@@ -8,7 +8,7 @@ Expected: `zroute revert --before-actor faulty` routes web-1 at port 8081, and t
 Got: it exits with 0, and all servers route web-1 at port 8080. The history has neither the move nor a gap.
 """
 
-# case: open K1030
+# case: fixed K1030
 
 import http.client
 import json

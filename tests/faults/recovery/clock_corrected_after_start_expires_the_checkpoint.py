@@ -8,7 +8,7 @@ Got: each page that this process has written is expired already, so the row is l
 --control starts with a clock that is 1 day behind, which is within the retention period.
 """
 
-# case: open K1005
+# case: fixed K1005
 
 import subprocess
 import time

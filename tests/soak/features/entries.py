@@ -154,7 +154,6 @@ class Record:
     resumptions: list[Resumption] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     # The agents that have been started with a wrong wall clock, and when.
-    clock_steps: list[tuple[str, float]] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
 

@@ -9,7 +9,6 @@ import contextlib
 import itertools
 import pickle
 import random
-import re
 import shutil
 import time
 import traceback
@@ -143,8 +142,6 @@ def main() -> None:
             shutil.copy(node.log_path, options.output_directory)
     # No client adds an entry once its request has failed.
     time.sleep(1)
-    offsets = (note for note in run.cluster.record["notes"] if re.search("clock offset: [^0]", note["text"]))
-    run.record.clock_steps = [(note["text"].split()[0], note["time"]) for note in offsets]
     (options.output_directory / "record.pickle").write_bytes(pickle.dumps(run.record))
     notes = [f"{note['time']:.1f} {note['text']}\n" for note in run.cluster.record["notes"]]
     (options.output_directory / "faults.txt").write_text("".join(notes))

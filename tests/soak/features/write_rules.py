@@ -36,11 +36,7 @@ def check_reverts(timeline: Timeline) -> Iterator[Verdict]:
             if write.error_code in ("history_too_short", "invalid"):
                 # since_seconds reaches 5 s further back.
                 has_cause = timeline.was_target(owner, TABLE_LOSSES, target.start - 15, write.end)
-                has_clock_step = any(name == owner and time < write.end for name, time in timeline.record.clock_steps)
-                if write.is_by_actor and has_clock_step and not has_cause:
-                    yield "K902: a clock step changes no gap's age", False, write.end, (owner, write.actor)
-                else:
-                    yield "a revert is refused only across a gap", has_cause, write.end, write
+                yield "a revert is refused only across a gap", has_cause, write.end, write
             elif write.status == 200:
                 holds = all(write.rows.get(row_id) == after for row_id, after in write.reported_changes.items())
                 if not timeline.may_have_conflicts(owner, write.start, write.end):

@@ -95,6 +95,11 @@ impl Lifecycle {
         }
     }
 
+    /// Returns whether an earlier process of this name has run on a disk that is lost.
+    pub(crate) fn has_lost_disk(&self) -> bool {
+        self.origin == Origin::RestoredDisk || (self.origin == Origin::EmptyDisk && self.has_predecessor)
+    }
+
     /// Returns whether the link map has all members, the dead ones included.
     pub(crate) fn knows_all_members(&self, cx: &Context<'_>) -> bool {
         let listed_count = cx.replicas.iter().filter(|member| member.is_listed()).count();

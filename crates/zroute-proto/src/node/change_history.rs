@@ -23,6 +23,23 @@ impl Node {
         self.replicas.get_recorder_mut().as_deref_mut()
     }
 
+    /// Returns the records of this node's own changes since the last call. While a change has overtaken one that is still
+    /// to be applied, they are withheld, so that no later records have a lower version.
+    pub fn take_own_records(&mut self) -> Option<Vec<u8>> {
+        self.get_recorder_mut()?.has_own_records().then_some(())?;
+        (!self.has_overtaken_changes()).then(|| self.get_recorder_mut()?.take_own_records())?
+    }
+
+    fn has_overtaken_changes(&self) -> bool {
+        self.writer.has_overtaken_changes(self.replicas[self.env.own_index].replica.get_seen())
+    }
+
+    /// Returns whether this node has applied all its changes up to the highest committed or published one.
+    pub fn has_applied_own_changes(&self) -> bool {
+        let replica = &self.replicas[self.env.own_index].replica;
+        !self.has_overtaken_changes() && replica.covers(&self.writer.add_unapplied_dots(replica.get_seen()))
+    }
+
     /// Returns the highest version of this node that it has applied, and the digest of its rows.
     pub fn get_own_version_and_digest(&self) -> (u64, u64) {
         self.replicas[self.env.own_index].replica.get_version_and_digest()

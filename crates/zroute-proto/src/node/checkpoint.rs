@@ -1,5 +1,7 @@
 //! The driver's calls for the checkpoint of other owners' replicas.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::checkpoint::{CheckpointWrite, Frame};
 use crate::timers::{Time, Timer};
@@ -20,10 +22,20 @@ impl Node {
         self.replicas.get_table().iter_regions().for_each(|(region, name)| self.topology.add_region(region, name));
     }
 
+    /// Reports the wall clock, which may have been corrected since the start. Only the checkpoint's expiry follows it.
+    pub fn observe_wall_clock(&mut self, unix_time: Duration) {
+        self.replicas.observe_wall_clock(&mut self.env, unix_time);
+    }
+
     /// Handles the end of the outstanding [`crate::Event::WriteCheckpoint`].
     pub fn handle_checkpoint_result(&mut self, now: Time, is_written: bool) {
         self.observe_time(now);
         self.replicas.handle_checkpoint_result(&mut self.env, is_written);
+    }
+
+    /// Writes the checkpoint again, of which another program has deleted the newest file.
+    pub fn handle_checkpoint_loss(&mut self) {
+        self.replicas.handle_checkpoint_loss(&mut self.env);
     }
 
     /// Returns the last write of a clean shutdown, which follows the outstanding one. The node must not run afterwards.

@@ -94,6 +94,16 @@ impl Node {
         self.dispatch_events();
     }
 
+    /// Returns whether the table or a peer has had changes of this node that the log of its start lacked.
+    pub fn is_log_behind(&self) -> bool {
+        self.writer.is_disk_behind()
+    }
+
+    /// Replaces the log, of which the driver has found that it no longer holds the committed rows.
+    pub fn require_log_rewrite(&mut self) {
+        self.with_writer(crate::writer::LocalWriter::require_log_rewrite);
+    }
+
     /// Returns whether `owner` is this node, and its rows cannot be read because the table has had no space for their changes.
     pub fn is_overflow_blocked(&self, owner: NodeId) -> bool {
         owner == self.env.id && self.replicas.is_overflow_blocked()

@@ -12,6 +12,10 @@ impl Node {
             writer.mark_unverified_rows(cx, verification);
             writer.establish(cx);
         });
+        // A member that has not answered may hold changes of which no file has a trace.
+        if verification == DiskVerification::Pending && self.lifecycle.has_lost_disk() {
+            self.replicas.get_recorder_mut().iter_mut().for_each(|recorder| recorder.record_own_gap(self.env.id));
+        }
     }
 
     /// Asks the members that have not answered, and routes the inherited rows once the disk is verified.

@@ -222,6 +222,11 @@ impl LocalWriter {
         (self.log.in_flight, self.stall.started_at) = (Some(write), cx.env.now);
     }
 
+    pub(crate) fn require_log_rewrite(&mut self, cx: &mut Context<'_>) {
+        (self.log.needs_checkpoint, self.log.retry_at) = (true, cx.env.now);
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+    }
+
     /// Returns whether a checkpoint is needed or being written, as after each merge.
     pub(crate) fn is_checkpoint_pending(&self) -> bool {
         self.log.needs_checkpoint || self.log.in_flight.as_ref().is_some_and(|write| write.has_checkpoint)

@@ -248,6 +248,14 @@ impl LocalWriter {
         coverage
     }
 
+    /// Returns whether a planned change is not among this node's `applied` dots, and a later one is.
+    pub(crate) fn has_overtaken_changes(&self, applied: &DotSet) -> bool {
+        let applied_end = applied.get_version_end();
+        let mut earlier =
+            self.unapplied.iter().map(|planned| planned.versions).take_while(|dots| dots.start < applied_end);
+        earlier.any(|dots| !applied.contains_range(DotRange { end: dots.end.min(applied_end), ..dots }))
+    }
+
     /// Returns what this node has committed, once it has checked its disk.
     pub(crate) fn get_own_head(&self, cx: &Context<'_>) -> Option<OwnerHead> {
         (cx.state.get_phase() != Phase::Joining).then(|| OwnerHead {

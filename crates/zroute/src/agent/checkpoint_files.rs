@@ -129,6 +129,11 @@ impl CheckpointFiles {
         Err(io::Error::new(ErrorKind::StorageFull, "the free space is kept for the log"))
     }
 
+    /// Returns whether another program has deleted the file that is being written.
+    pub(super) fn is_file_deleted(&self) -> bool {
+        self.open_file.as_ref().is_some_and(|(_, path)| path.try_exists().is_ok_and(|exists| !exists))
+    }
+
     /// Makes `write` durable. After an error, only a write that starts a file can succeed.
     pub(super) fn write_frame(&mut self, write: &CheckpointWrite) -> io::Result<()> {
         let (mut file, path) = match self.open_file.take() {

@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
-use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use zroute_proto::Node;
 use zroute_proto::checkpoint::{CheckpointWrite, read_frames_ahead};
@@ -13,6 +13,9 @@ use super::Agent;
 use super::checkpoint_files::CheckpointFiles;
 use super::data_directory::retry_once;
 use super::log_thread::wait_during_stall;
+
+/// Without a write for this long, the thread checks that the newest file still exists.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Repeats a failed read, which has not moved the file's offset.
 struct RetryingReader(File);
@@ -50,7 +53,17 @@ pub(super) fn run_checkpoint_thread(
     writes: &Receiver<CheckpointWrite>,
     stall_path: Option<PathBuf>,
 ) {
-    for write in writes {
+    loop {
+        let write = match writes.recv_timeout(FILE_CHECK_INTERVAL) {
+            Ok(write) => write,
+            Err(RecvTimeoutError::Timeout) => {
+                if files.is_file_deleted() {
+                    let _ = agent.protocol.send_command_blocking(|driver| driver.node.handle_checkpoint_loss());
+                }
+                continue;
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
         wait_during_stall(stall_path.as_deref());
         let error = files.write_frame(&write).err();
         let is_written = error.is_none();

@@ -1,6 +1,6 @@
 //! The data directory: its lock, its identity and its small state files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -56,6 +56,8 @@ pub(crate) struct DataDirectory {
     path: PathBuf,
     /// The last loaded or saved content of each state file. Its lock keeps two saves from using one temporary file.
     states: Mutex<BTreeMap<String, Box<RawValue>>>,
+    /// The state files that [`Self::load_optional_state`] could not read.
+    unread_names: BTreeSet<&'static str>,
     lock: Mutex<File>,
 }
 
@@ -66,7 +68,12 @@ impl DataDirectory {
         let open = || {
             create_directory(path)?;
             let path = path.canonicalize()?;
-            let directory = Self { lock: lock_file(&path.join(LOCK_FILE))?.into(), states: Mutex::default(), path };
+            let directory = Self {
+                lock: lock_file(&path.join(LOCK_FILE))?.into(),
+                states: Mutex::default(),
+                unread_names: BTreeSet::new(),
+                path,
+            };
             let check_owner = |owner: String| {
                 ensure!(owner == node, "it belongs to node {owner:?}, and this node is {node:?}");
                 Ok(())
@@ -157,6 +164,15 @@ impl DataDirectory {
         self.load_state(file_name).inspect_err(log_ignored_file).unwrap_or_default()
     }
 
+    /// Like [`Self::load_replaceable_state`], for state that cannot be recomputed. A file that may be intact is not replaced.
+    pub(super) fn load_optional_state<T: DeserializeOwned>(&mut self, file_name: &'static str) -> Option<T> {
+        let result = self.load_state(file_name).inspect_err(log_ignored_file);
+        if result.as_ref().is_err_and(|error| error.is::<io::Error>()) {
+            self.unread_names.insert(file_name);
+        }
+        result.unwrap_or_default()
+    }
+
     /// Reads [`CONTACTS_FILE`] and sets [`Contacts::is_copy`]. Invalid content is logged and ignored.
     pub(super) fn load_contacts(&self) -> anyhow::Result<Option<Contacts>> {
         let Some(file) = ignore_invalid_content(self.load_state_file::<Contacts>(CONTACTS_FILE))? else {
@@ -186,6 +202,11 @@ impl DataDirectory {
 
     /// Durably replaces a state file.
     pub(crate) fn save_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
+        if self.unread_names.contains(file_name) && self.get_file_path(file_name).try_exists()? {
+            return Err(io::Error::other(
+                "the start could not read it, and it may be intact: restart, or move it away",
+            ));
+        }
         let content = serde_json::value::to_raw_value(content)?;
         let mut states = self.states.lock().unwrap_or_else(PoisonError::into_inner);
         self.write_state_file(file_name, &content)?;

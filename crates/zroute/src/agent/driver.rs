@@ -20,7 +20,7 @@ use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 use super::feed::Feed;
 use super::followers::Publisher;
 use super::handle::{CommandQueues, MAX_QUEUED_COMMANDS};
-use super::log_thread::LogWrite;
+use super::log_thread::LogRequest;
 use super::member_log::MemberLog;
 use super::page_cache::PageCache;
 use super::peer_errors::PeerErrors;
@@ -49,7 +49,7 @@ pub(crate) type WaitCallback = Box<dyn FnOnce(Arc<PropagationReport>) + Send>;
 
 /// Where the protocol thread sends its outputs. No send blocks.
 pub(super) struct DriverOutputs {
-    pub(super) log_writes: mpsc::Sender<LogWrite>,
+    pub(super) log_writes: mpsc::Sender<LogRequest>,
     pub(super) checkpoint_writes: mpsc::Sender<CheckpointWrite>,
     pub(super) contacts: watch::Sender<Option<Contacts>>,
     pub(super) trace: Option<Arc<Trace>>,
@@ -69,6 +69,11 @@ pub(crate) struct Driver {
     pub(super) page_cache: PageCache,
     /// The start of the log write that is outstanding.
     pub(super) log_write_time: Option<Time>,
+    /// The log held all committed rows durably when it was last written or checked.
+    pub(super) has_durable_log: bool,
+    /// The highest id of a client's write that was submitted before the last log write began, and before the last
+    /// successful one.
+    logged_write_ids: (u64, u64),
     /// The id of the current survey and where its answers go.
     pub(super) survey: Option<(u64, async_mpsc::Sender<(NodeId, SurveyReport)>)>,
     member_log: MemberLog,
@@ -105,6 +110,8 @@ impl Driver {
             peer_errors: PeerErrors::default(),
             page_cache: PageCache::default(),
             log_write_time: None,
+            has_durable_log: false,
+            logged_write_ids: (0, 0),
             survey: None,
             member_log: MemberLog::default(),
             route_count_log: RouteCountLog::default(),
@@ -233,6 +240,7 @@ impl Driver {
         if now >= self.next_history_budget_time {
             self.next_history_budget_time = now + HISTORY_BUDGET_INTERVAL;
             self.renew_history_budget();
+            self.node.observe_wall_clock(get_unix_time());
         }
         if now >= self.next_restore_time {
             self.restore_table_path(now);
@@ -271,21 +279,17 @@ impl Driver {
             }
             match event {
                 Event::WriteLog { replace, content } => {
-                    self.log_write_time = Some(self.get_time());
+                    (self.log_write_time, self.logged_write_ids.0) = (Some(self.get_time()), self.next_write_id);
                     self.outputs
                         .log_writes
-                        .send(LogWrite { replace, content })
+                        .send(LogRequest::Write { replace, content })
                         .ok()
                         .context("the log thread has ended")?;
                 }
                 Event::WriteCheckpoint(write) => {
                     self.outputs.checkpoint_writes.send(write).ok().context("the checkpoint thread has ended")?;
                 }
-                Event::WriteDone { id, result } => {
-                    if let Some(report_result) = self.pending_writes.remove(&id) {
-                        self.agent.own_history.send_after_write(|| report_result(result));
-                    }
-                }
+                Event::WriteDone { id, result } => self.answer_write(id, result)?,
                 Event::WritesStalled => self.agent.stalled_writes.notify_waiters(),
                 Event::WaitDone { id, report } => {
                     if let Some(report_result) = self.pending_waits.remove(&id) {
@@ -386,9 +390,33 @@ impl Driver {
         Ok(())
     }
 
-    pub(super) fn handle_log_result(&mut self, result: Result<(), DiskError>) {
-        self.log_write_time = None;
+    pub(super) fn handle_log_result(&mut self, result: Result<(), DiskError>, is_durable: bool) {
+        (self.log_write_time, self.has_durable_log) = (None, is_durable);
+        if result.is_ok() {
+            self.logged_write_ids.1 = self.logged_write_ids.0;
+        }
         self.node.handle_log_result(self.get_time(), result);
+    }
+
+    /// Handles a log that another program has deleted or changed.
+    pub(super) fn handle_log_loss(&mut self) {
+        self.has_durable_log = false;
+        self.node.require_log_rewrite();
+    }
+
+    /// Answers a write. One that only repeats rows has caused no log write, so the log thread first checks the file,
+    /// unless it is writing: that may stall, and checks the file too.
+    fn answer_write(&mut self, id: WriteId, result: Result<u64, WriteError>) -> anyhow::Result<()> {
+        let Some(report_result) = self.pending_writes.remove(&id) else { return Ok(()) };
+        let is_checked = self.has_durable_log && (id.0 <= self.logged_write_ids.1 || self.log_write_time.is_some());
+        match result {
+            Ok(version) if !is_checked => {
+                let request = LogRequest::Acknowledge { version, report_result };
+                self.outputs.log_writes.send(request).ok().context("the log thread has ended")?;
+            }
+            result => self.agent.own_history.send_after_write(|| report_result(result)),
+        }
+        Ok(())
     }
 
     fn send_check_updates(&mut self) -> anyhow::Result<()> {

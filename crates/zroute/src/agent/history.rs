@@ -24,8 +24,6 @@ pub(crate) struct HistorySnapshot {
 
 /// This node's own history at one instant.
 pub(crate) struct OwnSnapshot {
-    /// The clock of the entries.
-    pub(crate) time_ms: u64,
     pub(crate) frames: FrameSnapshot,
     /// See [`Node::get_own_version_and_digest`].
     pub(crate) state: (u64, u64),
@@ -45,11 +43,17 @@ fn get_row_state(node: &Node) -> RowState {
     RowState { version, digest }
 }
 
-pub(super) fn start_history(settings: &Settings, directory: &DataDirectory, node: &mut Node) -> OwnHistory {
+pub(super) fn start_history(
+    settings: &Settings,
+    directory: &DataDirectory,
+    boot_id: u64,
+    node: &mut Node,
+) -> OwnHistory {
     let [disk_bytes, memory_bytes] =
         [settings.history_disk_mib, settings.history_memory_mib].map(|size| usize::from(size) << 20);
     node.enable_history(disk_bytes / 2, memory_bytes);
-    let history = OwnHistory::open(directory, disk_bytes, get_row_state(node), get_recorder(node).get_time_ms());
+    let history =
+        OwnHistory::open(directory, disk_bytes, boot_id, get_row_state(node), get_recorder(node).get_time_ms());
     // A transaction reaches the log before the history, so a kill can separate them.
     history.restore_last_records(|stored_version| {
         let derive_records = || {
@@ -85,8 +89,8 @@ pub(super) fn find_main_remover(node: &mut Node, max_age: Duration) -> Option<(S
 impl Driver {
     /// Hands this node's latest changes to the history thread.
     pub(super) fn save_own_history(&mut self) {
-        let recorder = get_recorder(&mut self.node);
-        if let Some((records, time_ms)) = recorder.take_own_records().zip(Some(recorder.get_time_ms())) {
+        if let Some(records) = self.node.take_own_records() {
+            let time_ms = get_recorder(&mut self.node).get_time_ms();
             self.agent.own_history.push_records(records, get_row_state(&self.node), time_ms);
         }
     }
@@ -96,21 +100,28 @@ impl Driver {
         get_recorder(&mut self.node).renew_budget();
     }
 
-    pub(crate) fn snapshot_own_history(&mut self, version: Option<u64>) -> OwnSnapshot {
+    fn snapshot_own_frames(&mut self) -> FrameSnapshot {
+        self.save_own_history();
+        let withheld = Some(get_recorder(&mut self.node).copy_own_records()).filter(|records| !records.is_empty());
+        self.agent.own_history.take_snapshot(withheld.map(|records| (records, get_row_state(&self.node))))
+    }
+
+    /// Returns `None` while a committed or overtaken change of this node has not been applied.
+    pub(crate) fn snapshot_own_history(&mut self, version: Option<u64>) -> Option<OwnSnapshot> {
         let has_version = |version| self.node.has_own_version(version);
-        OwnSnapshot {
-            lacks_version: version
-                .is_some_and(|version| !has_version(version) && !has_version(version.saturating_add(1))),
-            time_ms: get_recorder(&mut self.node).get_time_ms(),
-            frames: self.agent.own_history.take_snapshot(),
+        let lacks_version =
+            version.is_some_and(|version| !has_version(version) && !has_version(version.saturating_add(1)));
+        self.node.has_applied_own_changes().then(|| OwnSnapshot {
+            lacks_version,
+            frames: self.snapshot_own_frames(),
             state: self.node.get_own_version_and_digest(),
-        }
+        })
     }
 
     pub(crate) fn snapshot_history(&mut self) -> HistorySnapshot {
         let members =
             self.node.iter_member_names().map(|(id, node, region)| (id, (node.into(), region.into()))).collect();
-        let (own_frames, recorder) = (self.agent.own_history.take_snapshot(), get_recorder(&mut self.node));
+        let (own_frames, recorder) = (self.snapshot_own_frames(), get_recorder(&mut self.node));
         HistorySnapshot {
             time_ms: recorder.get_time_ms(),
             own_frames,

@@ -12,7 +12,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use xxhash_rust::xxh3::Xxh3Default;
 use zroute_proto::log::{self, Damage, Replay};
 
-use super::data_directory::{StagedFile, is_device_error, sync_parent_directory};
+use super::data_directory::{StagedFile, is_device_error, retry_once, sync_parent_directory};
 
 /// The size of a page, which is the unit in which the kernel reports an unreadable sector.
 const COPY_BLOCK_BYTES: usize = 4096;
@@ -41,17 +41,21 @@ pub(super) struct CorruptLog {
     pub(super) warning: String,
 }
 
+/// Syncs the log at `path`, and returns its metadata if that has succeeded.
+///
+/// A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there. A failure
+/// must not prevent the start: the first write replaces the file, and reports the disk's state.
+pub(super) fn sync_previous_log(path: &Path) -> Option<Metadata> {
+    let sync_file =
+        |file: File| file.sync_data().and_then(|()| sync_parent_directory(path)).and_then(|()| file.metadata());
+    let result = retry_once(|| open_if_present(path)).and_then(|file| file.map(sync_file).transpose());
+    result.inspect_err(|error| tracing::warn!(%error, "cannot sync the log of the previous run")).unwrap_or_default()
+}
+
 fn read_log(path: &Path) -> anyhow::Result<Option<Replay>> {
     let replay = match open_if_present(path) {
         Ok(None) => return Ok(None),
-        Ok(Some(file)) => {
-            // A killed agent's last write or rename may be only in the page cache, and peers must not learn rows from there.
-            // A failure must not prevent the start: the first write replaces the file, and reports the disk's state.
-            if let Err(error) = file.sync_data().and_then(|()| sync_parent_directory(path)) {
-                tracing::warn!(%error, "cannot sync the log of the previous run");
-            }
-            log::replay_source(file)
-        }
+        Ok(Some(file)) => log::replay_source(file),
         Err(error) if is_device_error(&error) => {
             let mut replay = Replay::default();
             replay.damage = Damage::ReadError { offset: 0 };
@@ -147,6 +151,8 @@ pub(super) struct LogFile {
     path: PathBuf,
     /// The open file, and its metadata after the last durable write.
     current: Option<(File, Metadata)>,
+    /// The metadata of the file that is known to hold all committed rows durably.
+    pub(super) durable: Option<Metadata>,
     /// The replacement, between its first and its last write.
     staged: Option<StagedFile>,
     /// See [`CorruptLog::copy_path`]. It is `None` once the file has that name.
@@ -157,7 +163,7 @@ pub(super) struct LogFile {
 
 impl LogFile {
     pub(super) fn new(path: PathBuf, corrupt_copy_path: Option<PathBuf>) -> Self {
-        Self { path, current: None, staged: None, corrupt_copy_path, has_completed_content: false }
+        Self { path, current: None, durable: None, staged: None, corrupt_copy_path, has_completed_content: false }
     }
 
     /// Returns whether the log may have held the whole content of the last write, even if that has then failed.
@@ -194,6 +200,7 @@ impl LogFile {
             self.current.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
         let (metadata, length) = (file.metadata()?, previous.len());
         if (metadata.len(), metadata.modified()?) != (length, previous.modified()?) {
+            self.durable = None;
             return Err(self.create_modification_error());
         }
         let result = pieces.iter().try_for_each(|piece| file.write_all(piece));
@@ -210,12 +217,29 @@ impl LogFile {
     ///
     /// Writes to a deleted, replaced or truncated file succeed, and no later start would read them.
     fn finish_write(&mut self, file: File, expected_length: u64) -> io::Result<()> {
+        self.durable = None;
         let (open_file, named_file) = (file.metadata()?, fs::metadata(&self.path)?);
         if (open_file.dev(), open_file.ino(), open_file.len()) != (named_file.dev(), named_file.ino(), expected_length)
         {
             return Err(self.create_modification_error());
         }
-        self.current = Some((file, open_file));
+        (self.durable, self.current) = (Some(open_file.clone()), Some((file, open_file)));
+        Ok(())
+    }
+
+    /// Fails unless the log still holds the committed rows. It writes nothing.
+    pub(super) fn check_durability(&mut self) -> io::Result<()> {
+        let durable = self.durable.take().ok_or_else(|| io::Error::other("the log must be rewritten first"))?;
+        let named = retry_once(|| fs::metadata(&self.path))?;
+        // A failed append may have changed the end.
+        let has_content = match self.current {
+            Some(_) => (named.len(), named.modified()?) == (durable.len(), durable.modified()?),
+            None => named.len() >= durable.len(),
+        };
+        if (named.dev(), named.ino()) != (durable.dev(), durable.ino()) || !has_content {
+            return Err(self.create_modification_error());
+        }
+        self.durable = Some(durable);
         Ok(())
     }
 

@@ -29,7 +29,7 @@ use super::feed::{Feed, FeedReceiver};
 use super::frontends::FrontendSockets;
 use super::handle::CommandQueues;
 use super::history::start_history;
-use super::log_file::{LogFile, replay_log};
+use super::log_file::{LogFile, replay_log, sync_previous_log};
 use super::log_thread::run_log_thread;
 use super::mute_import::MuteImport;
 use super::seeds::resolve_seeds;
@@ -75,7 +75,7 @@ type AgentOutputs = (FeedReceiver, UnboundedReceiver<Vec<CheckUpdate>>);
 
 impl PreparedAgent {
     pub(crate) fn new(settings: &Settings, inputs: AgentInputs, sockets: &mut SocketStore) -> anyhow::Result<Self> {
-        let AgentInputs { keys, directory, api_addresses, dropped_log_lines } = inputs;
+        let AgentInputs { keys, mut directory, api_addresses, dropped_log_lines } = inputs;
         let transport = Transport::bind(TransportConfig {
             cluster: settings.cluster.clone(),
             live_transport: settings.live_transport,
@@ -92,10 +92,11 @@ impl PreparedAgent {
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
         let contacts = directory.load_contacts()?;
+        let synced_log = sync_previous_log(&directory.get_file_path(LOG_FILE));
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         let mute_import = MuteImport::load(&directory, contacts.as_ref())?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
-        let log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
+        let mut log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
         wait_for_moved_table(&directory, &table_path, boot_id);
         // This comes last, since it may overwrite the table that proxies read.
         let (writer, table_lock) = open_table(
@@ -118,6 +119,7 @@ impl PreparedAgent {
         let frontends = Frontends::start(frontend_sockets, &table)?;
         let is_original_disk = contacts.as_ref().is_some_and(|contacts| !contacts.is_copy);
         let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
+        log_file.durable = synced_log.filter(|_| !node.is_log_behind());
         let mut checkpoint_files = CheckpointFiles::new(directory.get_file_path(LOG_FILE));
         start_checkpoint(&mut node, &mut checkpoint_files, is_original_disk).with_context(|| {
             format!(
@@ -126,7 +128,7 @@ impl PreparedAgent {
                 directory.get_file_path("checkpoint.*")
             )
         })?;
-        let own_history = start_history(settings, &directory, &mut node);
+        let own_history = start_history(settings, &directory, boot_id, &mut node);
         let health_ages: HealthAges = directory.load_replaceable_state(HEALTH_FILE).unwrap_or_default();
         let has_health_ages = health_ages != HealthAges::default();
         node.restore_health_ages(health_ages);
@@ -155,7 +157,7 @@ impl PreparedAgent {
         let agent = Arc::new(Agent {
             protocol,
             table,
-            quarantine: Quarantine::new(directory.load_replaceable_state(QUARANTINE_FILE).unwrap_or_default()),
+            quarantine: Quarantine::new(directory.load_optional_state(QUARANTINE_FILE).unwrap_or_default()),
             own_history,
             metrics: Metrics::new(dropped_log_lines).into(),
             known_users: watch::Sender::new(KnownUsers::load(&directory, boot_id)),
@@ -202,7 +204,8 @@ impl PreparedAgent {
         let (check_updates, check_receiver) = tokio::sync::mpsc::unbounded_channel();
         let outputs =
             DriverOutputs { check_updates, log_writes, checkpoint_writes, contacts, trace: trace.clone(), feed };
-        let driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
+        let mut driver = Driver::new(agent.clone(), node, transport, &keys, outputs);
+        driver.has_durable_log = log_file.durable.is_some();
         let protocol_heartbeat = Arc::<Heartbeat>::default();
 
         announce_start(&agent);

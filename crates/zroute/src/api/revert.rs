@@ -59,21 +59,20 @@ impl Suffix {
         let mut to_version = if let Target::Version(version) = target { Some(*version) } else { None };
         // The time by which the last gap had ended, and that of the actor's first recorded change.
         let (mut gap_time_ms, mut actor_time_ms) = (None, None);
-        for (frame, follows_gap) in snapshot.frames.iter_frames() {
-            let last_gap =
-                HistoryEntries::new(&frame.records).filter(|entry| matches!(entry, HistoryEntry::Gap { .. })).last();
-            let has_gap = last_gap.is_some();
-            highest_version = frame.end.version;
+        let mut now_ms = 0;
+        for (frame, follows_gap, period_ms) in snapshot.frames.iter_timed_frames() {
+            let has_gap = HistoryEntries::new(&frame.records).any(|entry| matches!(entry, HistoryEntry::Gap { .. }));
+            (highest_version, now_ms) = (frame.end.version, period_ms.end);
             if follows_gap || has_gap {
                 min_version = if has_gap { frame.end.version } else { frame.start.version };
-                gap_time_ms = gap_time_ms.max(Some(last_gap.map_or(frame.start_time_ms, |gap| gap.get_time_ms())));
+                gap_time_ms = Some(if has_gap { period_ms.end } else { period_ms.start });
                 frames.clear();
             }
             if let (None, Target::BeforeActor { actor, .. }) = (to_version, target)
                 && let Some(change) = iter_changes(&frame).find(|change| change.actor == Some(actor.as_str()))
             {
                 to_version = change.version.map(|version| version.saturating_sub(1));
-                actor_time_ms = Some(change.time_ms);
+                actor_time_ms = Some(period_ms.end);
             }
             if !has_gap && to_version.is_some_and(|version| frame.end.version > version) {
                 frames.push(frame);
@@ -100,13 +99,13 @@ impl Suffix {
             )));
         }
         if let (Target::BeforeActor { actor, max_age_ms }, Some(gap_time_ms)) = (target, gap_time_ms) {
-            let get_age_ms = |time_ms| snapshot.time_ms.saturating_sub(time_ms);
+            let get_age_ms = |time_ms| now_ms - time_ms;
             // An older change of the actor disproves `max_age_ms`.
             if get_age_ms(gap_time_ms) <= *max_age_ms
                 || actor_time_ms.is_some_and(|time_ms| get_age_ms(time_ms) > *max_age_ms)
             {
                 return Err(create_short_history_error(format!(
-                    "this server's history has a gap until {} s ago, which may hide changes of before_actor {actor:?}; \
+                    "this server's history has a gap until {} s ago or earlier, which may hide changes of before_actor {actor:?}; \
                      if that actor began later, give its age in since_seconds or --since-seconds; \
                      the lowest to_version is {min_version}",
                     get_age_ms(gap_time_ms) / 1000
@@ -216,6 +215,9 @@ async fn attempt_revert(
     let (permit, agent) = (api.revert_permits.acquire_permit().await?, api.agent.clone());
     let version = if let Target::Version(version) = target { Some(version) } else { None };
     let snapshot = agent.protocol.run_query(move |driver| driver.snapshot_own_history(version)).await?;
+    let snapshot = snapshot.ok_or_else(|| {
+        ApiError::new(StatusCode::CONFLICT, CONCURRENT_WRITE_CODE, "an earlier write has not been applied yet")
+    })?;
     let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
     let plan = move || Ok((Suffix::read(&snapshot, &target)?.plan_revert(&agent)?, permit));
     let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;

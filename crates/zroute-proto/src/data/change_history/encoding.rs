@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use zroute_table::{Row, Standing, State};
 
-use crate::data::actor::{Actor, MAX_ACTOR_BYTES};
+use crate::data::actor::MAX_ACTOR_BYTES;
 use crate::data::label::NodeId;
 use crate::data::tagged_change::{decode_time, encode_time};
 
@@ -15,6 +15,8 @@ const SOURCE_TAG: u8 = 1;
 /// The tag of a change is the sum of its images' flags.
 const HAS_BEFORE: u8 = 2;
 const HAS_AFTER: u8 = 4;
+/// The change has not changed the row when it was applied, and has no first image. Only this node's own records have it.
+const HAS_NO_EFFECT: u8 = 8;
 
 /// The flags of an image, above its state. The second image of a change omits the fields that it shares with the first.
 const STATE_MASK: u8 = 7;
@@ -86,9 +88,9 @@ pub(super) fn append_gap(output: &mut Vec<u8>, time_ms: u64, owner: Option<NodeI
 }
 
 #[inline]
-pub(super) fn append_source(output: &mut Vec<u8>, time_ms: u64, owner: NodeId, actor: Option<&Actor>) {
-    append_stamp(output, SOURCE_TAG, time_ms, owner, actor.map_or(0, |actor| actor.as_bytes().len()));
-    actor.inspect(|actor| output.extend_from_slice(actor.as_bytes()));
+pub(super) fn append_source(output: &mut Vec<u8>, time_ms: u64, owner: NodeId, actor: Option<&[u8]>) {
+    append_stamp(output, SOURCE_TAG, time_ms, owner, actor.map_or(0, <[u8]>::len));
+    actor.inspect(|actor| output.extend_from_slice(actor));
 }
 
 /// Returns the source with which `encoded` starts.
@@ -124,6 +126,13 @@ pub(super) fn append_change(
             + u8::from(before.metadata == row.metadata) * SHARES_METADATA
     });
     append_image(output, row, shared_flags);
+}
+
+/// Like [`append_change`], for a change that has left the row as it was.
+pub(super) fn append_ineffective_change(output: &mut Vec<u8>, id: &str, after: Option<&Row<'_>>, version: u64) {
+    let tag_offset = output.len();
+    append_change(output, id, (None, after), version);
+    output[tag_offset] += HAS_NO_EFFECT;
 }
 
 #[inline(always)]
@@ -203,23 +212,28 @@ impl<'a> HistoryEntries<'a> {
         };
         Some(HistoryChange { time_ms, owner, actor, id, version, before, after })
     }
+
+    /// Returns the next entry, and false with a change that had no effect.
+    pub(super) fn take_record(&mut self) -> Option<(HistoryEntry<'a>, bool)> {
+        loop {
+            let [tag] = self.take_array()?;
+            if tag > SOURCE_TAG {
+                return self.take_change(tag).map(|change| (HistoryEntry::Change(change), tag & HAS_NO_EFFECT == 0));
+            }
+            let (time_ms, owner) = (decode_time(self.take_array()?), NodeId(u64::from_le_bytes(self.take_array()?)));
+            let [actor_length] = self.take_array()?;
+            if tag == GAP_TAG {
+                return Some((HistoryEntry::Gap { time_ms, owner: Some(owner).filter(|owner| owner.0 != 0) }, true));
+            }
+            self.source = Some((time_ms, owner, Some(self.take_text(actor_length)?).filter(|actor| !actor.is_empty())));
+        }
+    }
 }
 
 impl<'a> Iterator for HistoryEntries<'a> {
     type Item = HistoryEntry<'a>;
 
     fn next(&mut self) -> Option<HistoryEntry<'a>> {
-        loop {
-            let [tag] = self.take_array()?;
-            if tag > SOURCE_TAG {
-                return self.take_change(tag).map(HistoryEntry::Change);
-            }
-            let (time_ms, owner) = (decode_time(self.take_array()?), NodeId(u64::from_le_bytes(self.take_array()?)));
-            let [actor_length] = self.take_array()?;
-            if tag == GAP_TAG {
-                return Some(HistoryEntry::Gap { time_ms, owner: Some(owner).filter(|owner| owner.0 != 0) });
-            }
-            self.source = Some((time_ms, owner, Some(self.take_text(actor_length)?).filter(|actor| !actor.is_empty())));
-        }
+        std::iter::from_fn(|| self.take_record()).find_map(|(entry, has_effect)| has_effect.then_some(entry))
     }
 }

@@ -3,6 +3,7 @@
 //! Only operators read it, so no rule of the protocol may depend on it.
 
 mod encoding;
+mod ordering;
 mod ring;
 #[cfg(test)]
 mod tests;
@@ -12,10 +13,12 @@ use std::sync::Arc;
 use zroute_table::{OwnerIndex, Row, RowSlot, Standing, Writer};
 
 pub use self::encoding::{HistoryChange, HistoryEntries, HistoryEntry};
-use self::encoding::{append_change, append_gap, estimate_change_bytes};
+use self::encoding::{append_change, append_gap, append_ineffective_change, estimate_change_bytes};
 use self::ring::Ring;
 use super::actor::Actor;
+use super::change::ChangeIter;
 use super::label::NodeId;
+use crate::identity::dots::DotRange;
 
 /// What the next changes belong to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub struct ChangeRecorder {
     source: Source,
     /// The version of the transaction's next change, or 0.
     version: u64,
+    /// The versions of the current transaction that have been recorded, if it is this node's.
+    recorded_versions: Vec<u64>,
     /// The changes of the current transaction that have not been recorded.
     unrecorded_count: usize,
     /// When a change last exceeded the budget of `others`, if no gap has been recorded since.
@@ -57,6 +62,7 @@ impl ChangeRecorder {
             time_ms,
             source: Source::None,
             version: 0,
+            recorded_versions: Vec::new(),
             unrecorded_count: 0,
             skipped_at_ms: has_earlier_changes.then_some(time_ms),
         }
@@ -74,14 +80,29 @@ impl ChangeRecorder {
         }
     }
 
+    pub(crate) fn has_own_records(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    /// Returns the records of this node's own changes that have not been taken. See [`HistoryEntries::sort_records`].
+    pub fn copy_own_records(&self) -> Vec<u8> {
+        Vec::from_iter(self.own.share_blocks().iter().map(|block| block.as_slice())).concat()
+    }
+
     /// Returns the records of this node's own changes since the last call, if there are any.
-    pub fn take_own_records(&mut self) -> Option<Vec<u8>> {
-        (!self.own.is_empty()).then(|| {
-            let records = Vec::from_iter(self.own.share_blocks().iter().map(|block| block.as_slice())).concat();
+    pub(crate) fn take_own_records(&mut self) -> Option<Vec<u8>> {
+        self.has_own_records().then(|| {
+            let records = self.copy_own_records();
             self.own.clear();
             self.source = Source::None;
             records
         })
+    }
+
+    /// Records that earlier changes of this node may be missing.
+    pub(crate) fn record_own_gap(&mut self, id: NodeId) {
+        self.own.push_gap(self.time_ms, Some(id));
+        self.source = Source::None;
     }
 
     /// Returns the records of the other owners for [`HistoryEntries`], oldest first.
@@ -124,6 +145,7 @@ impl ChangeRecorder {
         change_count: usize,
     ) {
         (self.source, self.unrecorded_count) = (Source::Transaction, change_count);
+        self.recorded_versions.clear();
         let time_ms = self.time_ms;
         if let Some(ring) = self.select_ring(owner) {
             ring.push_source(time_ms, id, actor);
@@ -185,8 +207,28 @@ impl ChangeRecorder {
             self.begin_catch_up(table, owner);
         }
         self.unrecorded_count = self.unrecorded_count.saturating_sub(1);
-        let ring = if owner == self.own_index { &mut self.own } else { &mut self.others };
+        let ring = if owner == self.own_index {
+            self.recorded_versions.extend((self.source == Source::Transaction).then_some(self.version));
+            &mut self.own
+        } else {
+            &mut self.others
+        };
         let block = ring.reserve(self.time_ms, estimate_change_bytes(id, before, after));
         append_change(block, id, (before, after), self.version);
+    }
+
+    /// Records those of the just applied `changes` of this node that have left their rows as they were. In the order of
+    /// versions they may not have.
+    pub(crate) fn record_ineffective_changes(&mut self, id: NodeId, dots: DotRange, changes: &[u8]) {
+        if self.unrecorded_count == 0 {
+            return;
+        }
+        for (dot, change) in dots.iter().zip(ChangeIter(changes)) {
+            if self.recorded_versions.binary_search(&dot.version).is_err() {
+                let after = change.to_row(id, dot, Standing::Current);
+                let block = self.own.reserve(self.time_ms, estimate_change_bytes(change.id, None, after.as_ref()));
+                append_ineffective_change(block, change.id, after.as_ref(), dot.version);
+            }
+        }
     }
 }

@@ -80,7 +80,7 @@ impl Ring {
     pub(super) fn push_source(&mut self, time_ms: u64, owner: NodeId, actor: Option<&Actor>) {
         self.source_offset = None;
         self.source_offset = Some(self.reserve(time_ms, MAX_SOURCE_BYTES).len());
-        append_source(&mut self.open_block, time_ms, owner, actor);
+        append_source(&mut self.open_block, time_ms, owner, actor.map(Actor::as_bytes));
     }
 
     pub(super) fn push_gap(&mut self, time_ms: u64, owner: Option<NodeId>) {

@@ -5,6 +5,11 @@ use zroute_table::State;
 
 use super::ring::BLOCK_BYTES;
 use super::*;
+use crate::data::change::Change;
+use crate::data::replica::Replica;
+use crate::data::store::Store;
+use crate::fixture::{FIRST_VERSION, Fixture, WRITER, create_changes, create_writer_record};
+use crate::replicas::create_private_table;
 
 const OTHER: OwnerIndex = OwnerIndex(1);
 
@@ -99,4 +104,51 @@ proptest! {
         prop_assert_eq!(Vec::from_iter(HistoryEntries::new(&block)), [HistoryEntry::Change(change)]);
         prop_assert!((0..block.len()).all(|length| HistoryEntries::new(&block[..length]).next().is_none()));
     }
+}
+
+/// Returns the records of `changes`, each a version, an id and whether it is a delete, when applied in that order.
+fn record_own_changes(changes: &[(u64, &str, bool)]) -> Vec<u8> {
+    let env = Fixture::new().env;
+    let mut store = Store::new(create_private_table(&env).unwrap());
+    let mut replica = Replica::new(env.id, env.own_index);
+    replica.history.insert_records([&create_writer_record()]);
+    store.recorder = Some(ChangeRecorder::new(env.own_index, [4 * BLOCK_BYTES; 2], 1, false).into());
+    for &(version, id, is_delete) in changes {
+        let (dot, upsert) = (WRITER.get_dot(version), create_changes(id));
+        let change = if is_delete { Change::new(id, None) } else { upsert.iter().next().unwrap() };
+        let recorder = store.recorder.as_mut().unwrap();
+        recorder.begin_transaction(env.own_index, env.id, None, 1);
+        recorder.set_version(version);
+        store.reserve_change(&change).unwrap();
+        replica.history.expect_dots(&DotRange::from(dot).into());
+        replica.apply_change(&mut store, dot, change);
+        let mut encoded = Vec::new();
+        change.encode(&mut encoded);
+        store.recorder.as_mut().unwrap().record_ineffective_changes(env.id, dot.into(), &encoded);
+        replica.history.record_dots(&DotRange::from(dot).into());
+    }
+    store.recorder.unwrap().copy_own_records()
+}
+
+proptest! {
+    /// K1030, K1031.
+    #[test]
+    fn own_records_of_any_order_are_sorted_to_those_of_the_order_of_versions(
+        changes in prop::collection::vec((prop::sample::select(&["a", "b"][..]), any::<bool>()), 1..8)
+            .prop_map(|changes| Vec::from_iter((FIRST_VERSION..).zip(changes).map(|(version, (id, is_delete))| (version, id, is_delete))))
+            .prop_shuffle(),
+    ) {
+        let mut sorted_changes = changes.clone();
+        sorted_changes.sort_unstable();
+        let (records, expected) = (record_own_changes(&changes), record_own_changes(&sorted_changes));
+        let sorted = HistoryEntries::sort_records(&records, FIRST_VERSION - 1).unwrap_or(records);
+        prop_assert_eq!(Vec::from_iter(HistoryEntries::new(&sorted)), Vec::from_iter(HistoryEntries::new(&expected)));
+    }
+}
+
+/// K1030: 0.4.0 has stored such records.
+#[test]
+fn change_below_the_start_of_its_records_is_followed_by_a_gap() {
+    let records = HistoryEntries::sort_records(&record_own_changes(&[(FIRST_VERSION, "a", false)]), FIRST_VERSION + 1);
+    assert!(matches!(HistoryEntries::new(&records.unwrap()).last(), Some(HistoryEntry::Gap { .. })));
 }

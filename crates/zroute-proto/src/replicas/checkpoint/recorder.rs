@@ -40,7 +40,7 @@ const ROW_INTERVAL: Duration = Duration::from_micros(10);
 /// The work of a page besides its rows, and the scanned rows that count as a copied one.
 const PAGE_BASE_ROWS: usize = 4;
 const SCANNED_ROWS_PER_COPY: usize = 16;
-/// The pause after a slice that has found only partly applied owners.
+/// The pause after a slice that has found only suspended copies.
 const BLOCKED_RETRY_INTERVAL: Duration = millis(250);
 const MIN_FAILURE_BACKOFF: Duration = millis(1000);
 const MAX_FAILURE_BACKOFF: Duration = millis(60_000);
@@ -75,6 +75,11 @@ struct OwnerCopy {
     covered: DotSet,
 }
 
+/// Returns whether the rows of `member` are not those of its dots, or have a part of a transaction.
+fn is_between_states(member: &OwnerState) -> bool {
+    member.is_sliced || member.replica.is_loading || member.unfinished_merge.is_some()
+}
+
 #[derive(Debug, Default)]
 struct OwnerProgress {
     /// The dots that a replay of the records so far has seen.
@@ -91,6 +96,8 @@ struct FileProgress {
     rewritten_bytes: usize,
     changed_bytes: usize,
     started_at: Time,
+    /// [`Recorder::clock_offset`] at that time.
+    clock_offset: Duration,
 }
 
 impl FileProgress {
@@ -121,12 +128,16 @@ pub(in crate::replicas) struct Recorder {
     owners: OwnerMap<OwnerProgress>,
     changed_owners: VecDeque<(OwnerIndex, NodeId)>,
     copy: Option<OwnerCopy>,
+    /// The copies whose owners are [between states](is_between_states). An owner has at most one copy.
+    suspended_copies: Vec<OwnerCopy>,
     /// The two queues take turns.
     last_cause: CopyCause,
     next_slice_at: Time,
     disk: DiskState,
     write_limiter: RateLimiter,
     failure_backoff: Duration,
+    /// How far the wall clock has been set ahead since the start. Pages expire by the later of the two clocks.
+    clock_offset: Duration,
 }
 
 impl Recorder {
@@ -137,11 +148,13 @@ impl Recorder {
             owners,
             changed_owners: VecDeque::new(),
             copy: None,
+            suspended_copies: Vec::new(),
             last_cause: CopyCause::Rewrite,
             next_slice_at: Time::ZERO,
             disk: DiskState::Idle,
             write_limiter: RateLimiter::default(),
             failure_backoff: MIN_FAILURE_BACKOFF,
+            clock_offset: Duration::ZERO,
         }
     }
 
@@ -206,11 +219,21 @@ impl Recorder {
     pub(in crate::replicas) fn forget_owner(&mut self, index: OwnerIndex) {
         *self.owners.get_or_insert_default(index) = OwnerProgress::default();
         self.copy.take_if(|copy| copy.index == index);
+        self.take_suspended_copy(index);
+    }
+
+    fn take_suspended_copy(&mut self, index: OwnerIndex) -> Option<OwnerCopy> {
+        let position = self.suspended_copies.iter().position(|copy| copy.index == index)?;
+        Some(self.suspended_copies.remove(position))
+    }
+
+    fn iter_copies(&self) -> impl Iterator<Item = &OwnerCopy> {
+        self.copy.iter().chain(&self.suspended_copies)
     }
 
     /// Returns when the next owner is to be copied.
     fn get_slice_time(&self) -> Time {
-        let has_work = self.copy.is_some() || self.count_queued_owners() > 0;
+        let has_work = self.iter_copies().next().is_some() || self.count_queued_owners() > 0;
         let has_capacity = self.frame.count_bytes() < FRAME_BYTES && !matches!(self.disk, DiskState::Failed(_));
         if has_work && has_capacity { self.next_slice_at } else { NEVER }
     }
@@ -219,10 +242,8 @@ impl Recorder {
         self.changed_owners.len() + self.file.unwritten_owners.as_ref().map_or(0, VecDeque::len)
     }
 
-    fn take_next_copy(&mut self) -> Option<OwnerCopy> {
-        if self.copy.is_some() {
-            return self.copy.take();
-        }
+    /// Starts the copy of the next queued owner. The suspended copy of that owner serves a change, and not a rewrite.
+    fn start_next_copy(&mut self) -> Option<OwnerCopy> {
         let is_rewrite_next = self.last_cause == CopyCause::Change || self.changed_owners.is_empty();
         let unwritten = self.file.unwritten_owners.as_mut().filter(|_| is_rewrite_next).and_then(VecDeque::pop_front);
         self.last_cause = if unwritten.is_some() { CopyCause::Rewrite } else { CopyCause::Change };
@@ -232,21 +253,19 @@ impl Recorder {
             CopyCause::Change => owner.is_queued = false,
             CopyCause::Rewrite => owner.saved = DotSet::default(),
         }
-        Some(OwnerCopy { index, id, cause: self.last_cause, covered: DotSet::default() })
+        let suspended =
+            self.take_suspended_copy(index).filter(|copy| copy.id == id && self.last_cause == CopyCause::Change);
+        suspended.or(Some(OwnerCopy { index, id, cause: self.last_cause, covered: DotSet::default() }))
     }
 
-    /// Queues a partly applied owner again. The earlier files stay for it, until the newest is due for a rewrite itself.
-    fn postpone_copy(&mut self, env: &Environment, member: &OwnerState, cause: CopyCause) {
-        let keeps_earlier_files = cause == CopyCause::Rewrite && !self.file.is_outgrown(env);
-        match self.file.unwritten_owners.as_mut().filter(|_| keeps_earlier_files) {
-            Some(owners) => owners.push_back((member.index, member.id)),
-            None => self.queue_owner(member),
-        }
+    /// Returns the copies that the rewrite waits for, once it has started all.
+    fn iter_last_copies(&self) -> Option<impl Iterator<Item = &OwnerCopy>> {
+        self.file.unwritten_owners.as_ref().filter(|owners| owners.is_empty())?;
+        Some(self.iter_copies().filter(|copy| copy.cause == CopyCause::Rewrite))
     }
 
     fn is_rewrite_finished(&self) -> bool {
-        self.file.unwritten_owners.as_ref().is_some_and(VecDeque::is_empty)
-            && self.copy.as_ref().is_none_or(|copy| copy.cause == CopyCause::Change)
+        self.iter_last_copies().is_some_and(|mut copies| copies.next().is_none())
     }
 
     fn take_write(&mut self, env: &Environment) -> CheckpointWrite {
@@ -273,23 +292,11 @@ impl Recorder {
         NEVER
     }
 
-    /// Returns when the next file begins.
-    fn get_rewrite_time(&self, env: &Environment, table_bytes: usize) -> Time {
-        match self.disk {
-            DiskState::Failed(retry_at) => retry_at,
-            _ if self.file.unwritten_owners.is_some() => NEVER,
-            _ => {
-                let renewal_time = self.file.started_at.saturating_add(env.config.retention / REWRITES_PER_RETENTION);
-                renewal_time.min(self.file.get_outgrown_time(env, table_bytes))
-            }
-        }
+    /// Returns the Unix time from which the fleet may have purged an owner that has been dead for `dead_time`.
+    fn compute_expiry_ms(&self, env: &Environment, dead_time: Duration) -> u64 {
+        let remaining_ms = env.config.retention.saturating_sub(dead_time).saturating_add(self.clock_offset).as_millis();
+        env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX))
     }
-}
-
-/// Returns the Unix time from which the fleet may have purged an owner that has been dead for `dead_time`.
-fn compute_expiry_ms(env: &Environment, dead_time: Duration) -> u64 {
-    let remaining_ms = env.config.retention.saturating_sub(dead_time).as_millis();
-    env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX))
 }
 
 impl ReplicaStore {
@@ -319,17 +326,64 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Checkpoint, env.now);
     }
 
+    /// Dates later pages by `unix_time` if that is ahead of this process's clock, and renews the earlier ones in time.
+    pub(crate) fn observe_wall_clock(&mut self, env: &mut Environment, unix_time: Duration) {
+        let Some(mut recorder) = self.checkpoint.take() else { return };
+        recorder.clock_offset = unix_time.saturating_sub(Duration::from_micros(env.get_unix_time_us()));
+        env.timers.schedule(Timer::Checkpoint, self.get_rewrite_time(env, &recorder));
+        self.checkpoint = Some(recorder);
+    }
+
+    /// Returns the member of `copy`, unless its owner is detached or gone.
+    fn find_copied_member(&self, copy: &OwnerCopy) -> Option<&OwnerState> {
+        self.members.get(copy.index).filter(|member| member.id == copy.id)
+    }
+
+    /// Returns when the next file begins.
+    ///
+    /// An unfinished rewrite is given up only for owners that wait for table space or for a peer. The earlier files then stay.
+    fn get_rewrite_time(&self, env: &Environment, recorder: &Recorder) -> Time {
+        let is_stalled = |member: &OwnerState| {
+            member.replica.is_loading
+                || member.unfinished_merge.is_some()
+                || (member.is_sliced && self.is_awaiting_table_space(member.index))
+        };
+        let has_only_stalled_copies = || {
+            !recorder.is_rewrite_finished()
+                && (recorder.iter_last_copies())
+                    .is_some_and(|mut copies| copies.all(|copy| self.find_copied_member(copy).is_some_and(is_stalled)))
+        };
+        let (file, table) = (&recorder.file, &self.store.table);
+        match recorder.disk {
+            DiskState::Failed(retry_at) => retry_at,
+            _ if file.unwritten_owners.is_some() && !has_only_stalled_copies() => NEVER,
+            _ => {
+                let clock_step = recorder.clock_offset.saturating_sub(file.clock_offset);
+                let renewal_interval = (env.config.retention / REWRITES_PER_RETENTION).saturating_sub(clock_step);
+                let outgrown_time = file.get_outgrown_time(env, table.get_live_bytes() + table.get_shared_bytes());
+                file.started_at.saturating_add(renewal_interval).min(outgrown_time)
+            }
+        }
+    }
+
     fn begin_file(&self, env: &Environment, recorder: &mut Recorder) {
         let members = self.iter().filter(|member| member.id != env.id).map(|member| &member.replica);
         let replicas = members.chain(self.detached.by_owner.values().map(|detached| &detached.replica));
         let unwritten_owners = Some(replicas.map(|replica| (replica.index, replica.owner)).collect());
-        recorder.file = FileProgress { unwritten_owners, started_at: env.now, ..FileProgress::default() };
+        recorder.file = FileProgress {
+            unwritten_owners,
+            started_at: env.now,
+            clock_offset: recorder.clock_offset,
+            ..FileProgress::default()
+        };
+        recorder.suspended_copies.iter_mut().for_each(|copy| copy.cause = CopyCause::Change);
         if matches!(recorder.disk, DiskState::Failed(_)) {
             recorder.disk = DiskState::Idle;
         }
     }
 
-    /// Records applied `changes`. Unless they are a whole transaction, the owner's copy follows that.
+    /// Records applied `changes`. Unless they are a whole transaction, the owner's copy follows that. This node's own
+    /// go to its history instead.
     pub(in crate::replicas) fn record_changes(
         &mut self,
         env: &mut Environment,
@@ -338,19 +392,43 @@ impl ReplicaStore {
         changes: &[u8],
         is_whole: bool,
     ) {
-        match self.checkpoint.as_mut().filter(|_| index != env.own_index) {
+        if index == env.own_index {
+            return self
+                .store
+                .recorder
+                .iter_mut()
+                .for_each(|history| history.record_ineffective_changes(env.id, dots, changes));
+        }
+        match &mut self.checkpoint {
             Some(recorder) if is_whole => recorder.record_transaction(env, &self.members[index], dots, changes),
             Some(recorder) => recorder.queue_owner(&self.members[index]),
             None => {}
         }
     }
 
-    /// Records a transaction whose last slice has been applied.
+    /// Records a transaction whose last slice has been applied. A suspended copy of its owner gets a page, since the
+    /// owner's next transaction may start before the next slice.
     pub(in crate::replicas) fn record_large_transaction(&mut self, env: &mut Environment, staged: &StagedTransaction) {
-        let recorder = self.checkpoint.as_mut().filter(|_| staged.index != env.own_index);
-        if let Some((recorder, sealed)) = recorder.zip(staged.changes.get_compressed_bytes()) {
+        let Some(mut recorder) = self.checkpoint.take_if(|_| staged.index != env.own_index) else { return };
+        if let Some(sealed) = staged.changes.get_compressed_bytes() {
             recorder.record_large_transaction(env, staged, sealed);
         }
+        let OwnerState { ref replica, region, ref unfinished_merge, .. } = self.members[staged.index];
+        if recorder.frame.count_bytes() < MAX_BUFFERED_BYTES
+            && self.members[staged.index].may_be_alive()
+            && !replica.is_loading
+            && unfinished_merge.is_none()
+            && let Some(copy) = recorder.take_suspended_copy(staged.index)
+        {
+            let expires_at_ms = recorder.compute_expiry_ms(env, Duration::ZERO);
+            let (_, rest) = self.copy_page(env, &mut recorder, copy, replica, region, expires_at_ms);
+            recorder.suspended_copies.extend(rest);
+            env.timers.schedule(Timer::Checkpoint, env.now);
+        }
+        if recorder.suspended_copies.iter().any(|copy| copy.index == staged.index) {
+            recorder.next_slice_at = env.now;
+        }
+        self.checkpoint = Some(recorder);
     }
 
     /// Records a merged `snapshot` as it has arrived, if a replay can apply it. A page would cost a scan of the owner.
@@ -362,9 +440,10 @@ impl ReplicaStore {
     ) {
         let Some(mut recorder) = self.checkpoint.take_if(|_| index != env.own_index) else { return };
         let (member, buffered_bytes) = (&self.members[index], recorder.frame.count_bytes());
+        let has_copy = recorder.iter_copies().any(|copy| copy.index == index);
         let saved = &mut recorder.owners.get_or_insert_default(index).saved;
-        // The pages of one copy must be consecutive, and only a copy learns when a dead owner's rows expire.
-        if recorder.copy.is_none()
+        // A replay would drop the earlier pages of a copy, and only a copy learns when a dead owner's rows expire.
+        if !has_copy
             && member.may_be_alive()
             && buffered_bytes < MAX_BUFFERED_BYTES
             && !matches!(recorder.disk, DiskState::Failed(_))
@@ -373,7 +452,7 @@ impl ReplicaStore {
             && snapshot.omits_only(saved, &DotSet::default())
         {
             saved.insert_all(&snapshot.seen);
-            let expires_at_ms = compute_expiry_ms(env, Duration::ZERO);
+            let expires_at_ms = recorder.compute_expiry_ms(env, Duration::ZERO);
             let page = self.create_page(&member.replica, member.region, expires_at_ms, snapshot.clone());
             recorder.file.changed_bytes += recorder.push_page(page);
             recorder.schedule_flush(env, buffered_bytes);
@@ -407,15 +486,14 @@ impl ReplicaStore {
         get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
     ) -> Time {
         let Some(mut recorder) = self.checkpoint.take() else { return NEVER };
-        let table_bytes = self.store.table.get_live_bytes() + self.store.table.get_shared_bytes();
-        if recorder.get_rewrite_time(env, table_bytes) <= env.now {
+        if self.get_rewrite_time(env, &recorder) <= env.now {
             self.begin_file(env, &mut recorder);
         }
         if recorder.get_slice_time() <= env.now {
             self.copy_slice(env, &mut recorder, get_dead_time);
         }
         let deadline =
-            recorder.flush_frame(env).min(recorder.get_slice_time()).min(recorder.get_rewrite_time(env, table_bytes));
+            recorder.flush_frame(env).min(recorder.get_slice_time()).min(self.get_rewrite_time(env, &recorder));
         self.checkpoint = Some(recorder);
         deadline
     }
@@ -431,35 +509,44 @@ impl ReplicaStore {
             recorder.next_slice_at = env.now + BLOCKED_RETRY_INTERVAL;
             return;
         }
-        let (mut row_count, mut blocked_count) = (0, 0);
-        while row_count < SLICE_ROWS
-            && (recorder.copy.is_some() || blocked_count < recorder.count_queued_owners())
-            && let Some(copy) = recorder.take_next_copy()
+        let (mut row_count, mut suspended_count) = (0, 0);
+        while row_count + suspended_count < SLICE_ROWS
+            && let Some(copy) = self.take_next_copy(recorder)
         {
-            match self.members.get(copy.index).filter(|member| member.id == copy.id) {
-                Some(member) if member.is_sliced || member.replica.is_loading || member.unfinished_merge.is_some() => {
-                    recorder.postpone_copy(env, member, copy.cause);
-                    blocked_count += 1;
+            let (replica, region, expires_at_ms) = match self.find_copied_member(&copy) {
+                Some(member) if is_between_states(member) => {
+                    // A load can be undone, with the rows that have superseded those of the covered dots.
+                    let covered = if member.replica.is_loading { DotSet::default() } else { copy.covered };
+                    recorder.suspended_copies.push(OwnerCopy { covered, ..copy });
+                    suspended_count += 1;
+                    continue;
                 }
                 Some(member) => {
                     // An unverified death starts no retention period.
                     let dead_time = get_dead_time(copy.index).filter(|_| !member.may_be_alive()).unwrap_or_default();
-                    let expires_at_ms = compute_expiry_ms(env, dead_time);
-                    row_count += self.copy_page(env, recorder, copy, &member.replica, member.region, expires_at_ms);
+                    (&member.replica, member.region, recorder.compute_expiry_ms(env, dead_time))
                 }
                 None => {
                     let Some(detached) = self.detached.by_owner.get(&copy.id) else { continue };
-                    row_count +=
-                        self.copy_page(env, recorder, copy, &detached.replica, detached.region, detached.expires_at_ms);
+                    (&detached.replica, detached.region, detached.expires_at_ms)
                 }
-            }
+            };
+            let (page_row_count, rest) = self.copy_page(env, recorder, copy, replica, region, expires_at_ms);
+            (row_count, recorder.copy) = (row_count + page_row_count, rest);
         }
-        let is_blocked = row_count == 0 && blocked_count > 0;
+        let is_blocked = row_count == 0 && !recorder.suspended_copies.is_empty();
         recorder.next_slice_at =
             env.now + if is_blocked { BLOCKED_RETRY_INTERVAL } else { ROW_INTERVAL * row_count as u32 };
     }
 
-    /// Appends the next page of `copy`, unless `replica` is saved. Returns the work in rows.
+    /// Returns the copy in progress, or else a suspended one that can continue, or else a new one.
+    fn take_next_copy(&self, recorder: &mut Recorder) -> Option<OwnerCopy> {
+        let can_continue = |copy: &mut OwnerCopy| !self.find_copied_member(copy).is_some_and(is_between_states);
+        let copy = recorder.copy.take().or_else(|| recorder.suspended_copies.extract_if(.., can_continue).next());
+        copy.or_else(|| recorder.start_next_copy())
+    }
+
+    /// Appends the next page of `copy`, unless `replica` is saved. Returns the work in rows, and the copy if it continues.
     fn copy_page(
         &self,
         env: &Environment,
@@ -468,34 +555,33 @@ impl ReplicaStore {
         replica: &Replica,
         region: RegionIndex,
         expires_at_ms: u64,
-    ) -> usize {
+    ) -> (usize, Option<OwnerCopy>) {
         let (table, saved) = (&self.store.table, &mut recorder.owners.get_or_insert_default(copy.index).saved);
         if saved.is_superset(replica.get_seen()) {
-            return 0;
+            return (0, None);
         }
         let (is_first, cause) = (copy.covered.is_empty(), copy.cause);
         let max_bytes = env.config.page_limits.max_page_bytes.min(MAX_PAGE_BYTES);
-        let snapshot =
+        let (snapshot, rest) =
             match replica.build_page(&self.store, saved, &saved.union(&copy.covered), max_bytes, ReplyScope::Changes) {
                 PageReply::Page(page) => {
                     page.snapshot.history.records.iter().for_each(|record| saved.insert(record.get_dot()));
-                    recorder.copy = Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy });
-                    page.snapshot
+                    (page.snapshot, Some(OwnerCopy { covered: copy.covered.union(&page.covered), ..copy }))
                 }
                 PageReply::Last(snapshot) => {
                     saved.insert_all(&snapshot.seen);
-                    *snapshot
+                    (*snapshot, None)
                 }
             };
         let row_count = snapshot.sent.count_dots() as usize;
         let page = self.create_page(replica, region, expires_at_ms, snapshot);
-        let byte_count = recorder.push_page(RowPage { is_first, is_last: recorder.copy.is_none(), ..page });
+        let byte_count = recorder.push_page(RowPage { is_first, is_last: rest.is_none(), ..page });
         match cause {
             CopyCause::Change => recorder.file.changed_bytes += byte_count,
             CopyCause::Rewrite => recorder.file.rewritten_bytes += byte_count,
         }
-        let scanned_count = if is_first || recorder.copy.is_none() { table.get_row_count(replica.index) } else { 0 };
-        PAGE_BASE_ROWS + row_count + scanned_count / SCANNED_ROWS_PER_COPY
+        let scanned_count = if is_first || rest.is_none() { table.get_row_count(replica.index) } else { 0 };
+        (PAGE_BASE_ROWS + row_count + scanned_count / SCANNED_ROWS_PER_COPY, rest)
     }
 
     /// Handles the end of a write. After a failure the file may be torn, so a later one repeats all owners.
@@ -509,10 +595,17 @@ impl ReplicaStore {
         } else {
             recorder.disk = DiskState::Failed(env.now + recorder.failure_backoff);
             recorder.failure_backoff = MAX_FAILURE_BACKOFF.min(2 * recorder.failure_backoff);
-            (recorder.frame, recorder.file, recorder.copy) = Default::default();
+            (recorder.frame, recorder.file, recorder.copy, recorder.suspended_copies) = Default::default();
             recorder.owners.iter_mut().for_each(|owner| owner.saved = DotSet::default());
         }
         env.timers.schedule(Timer::Checkpoint, env.now);
+    }
+
+    /// Handles the deletion of the newest file like a failed write. An outstanding write fails by itself.
+    pub(crate) fn handle_checkpoint_loss(&mut self, env: &mut Environment) {
+        if self.checkpoint.as_ref().is_some_and(|recorder| recorder.disk == DiskState::Idle) {
+            self.handle_checkpoint_result(env, false);
+        }
     }
 
     /// Returns the last write, which ends with the shutdown record.
@@ -556,6 +649,37 @@ mod tests {
             (&restored.replicas.detached.by_owner[&replicas[index].id].replica, &replicas[index].replica);
         assert_eq!((replica.get_seen(), replica.digest), (expected.get_seen(), expected.digest));
         assert_ne!(replica.digest, 0);
+    }
+
+    /// K1003.
+    #[test]
+    fn rewrite_finishes_although_its_owner_is_sliced_at_every_other_slice() {
+        let [mut receiver, mut restored] = [(); 2].map(|()| Fixture::new());
+        let indexes = ["peer", "other"].map(|node| receiver.add_named_peer(node));
+        let Fixture { env, replicas, .. } = &mut receiver;
+        env.config.page_limits.max_page_bytes = 1000;
+        for index in indexes {
+            replicas.mark_alive(env, index, START);
+            (0..3000)
+                .for_each(|offset| replicas.queue_transaction(env, index, create_transaction(offset), Class::Live));
+        }
+        while replicas.apply_next_live(env) {}
+        replicas.start_checkpoint(env, std::iter::empty(), true);
+        let (mut file, mut is_complete) = (Vec::new(), false);
+        for step in 0..100 {
+            replicas.members[indexes[0]].is_sliced = step % 2 == 1;
+            env.now += millis(1000);
+            replicas.advance_checkpoint(env, |_| None);
+            while !is_complete && let Some(event) = env.events.pop_front() {
+                let Event::WriteCheckpoint(write) = event else { continue };
+                file.extend(write.encode());
+                is_complete = write.completes_file;
+                replicas.handle_checkpoint_result(env, true);
+            }
+        }
+        assert!(is_complete);
+        restored.replicas.start_checkpoint(&mut restored.env, read_frames([&file[..]].into_iter()), true);
+        assert_eq!(restored.replicas.count_detached_rows(), 6000);
     }
 
     #[test]

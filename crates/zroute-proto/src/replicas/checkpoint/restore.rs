@@ -9,7 +9,7 @@ use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
 use crate::data::snapshot::Snapshot;
-use crate::encoding::HashSet;
+use crate::encoding::{HashMap, HashSet};
 use crate::environment::Environment;
 use crate::identity::dots::{DotRange, DotSet};
 use crate::limits::{MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
@@ -25,7 +25,7 @@ impl ReplicaStore {
         frames: impl Iterator<Item = Frame>,
     ) -> Option<ShutdownRecord> {
         let member_ids: HashSet<NodeId> = self.iter().map(|member| member.id).collect();
-        let (mut pages, mut shutdown) = (Vec::new(), None);
+        let (mut pages, mut shutdown) = (HashMap::<NodeId, Vec<Snapshot>>::default(), None);
         self.saved_state.needs_checkpoint = false;
         for Frame { author, records } in frames {
             shutdown = None;
@@ -43,7 +43,8 @@ impl ReplicaStore {
                         self.restore_transaction(env, header.owner, header.get_dots(), changes);
                     }
                     Record::Page(page) if !member_ids.contains(&page.snapshot.owner) => {
-                        self.restore_page(env, *page, &mut pages);
+                        let owner_pages = pages.entry(page.snapshot.owner).or_default();
+                        self.restore_page(env, *page, owner_pages);
                     }
                     Record::Page(_) => {}
                     Record::Shutdown(record) => shutdown = Some(record),
@@ -109,10 +110,7 @@ impl ReplicaStore {
 
     /// Adds `page` to the earlier `pages` of its owner, and merges all of them with the last.
     fn restore_page(&mut self, env: &Environment, page: RowPage, pages: &mut Vec<Snapshot>) -> Option<()> {
-        let owner = page.snapshot.owner;
-        pages.retain(|earlier| {
-            !page.is_first && earlier.owner == owner && !earlier.sent.intersects(&page.snapshot.sent)
-        });
+        pages.retain(|earlier| !page.is_first && !earlier.sent.intersects(&page.snapshot.sent));
         (env.get_unix_time_ms() < page.expires_at_ms).then_some(())?;
         let detached = self.get_or_add_detached(&page)?;
         detached.expires_at_ms = page.expires_at_ms;

@@ -22,7 +22,7 @@ pub(crate) struct RowState {
     pub(in crate::agent) digest: u64,
 }
 
-/// The changes from one state to another. Changes are missing wherever a frame does not start as the previous one ends.
+/// The changes from one state to another, which are all of the versions between them. Changes are missing wherever a frame does not start as the previous one ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub(crate) start: RowState,
@@ -31,11 +31,27 @@ pub(crate) struct Frame {
     pub(crate) start_time_ms: u64,
     /// See [`zroute_proto::HistoryEntries`].
     pub(crate) records: Bytes,
+    /// It follows the other fields, and is absent from the frames of 0.4.0.
+    #[serde(skip)]
+    pub(super) boot_times: Option<BootTimes>,
+}
+
+/// The period of a frame on the host's boot clock, which no step of the wall clock changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BootTimes {
+    pub(super) boot_id: u64,
+    pub(super) start_ms: u64,
+    pub(super) end_ms: u64,
 }
 
 impl Frame {
+    fn decode(content: &[u8]) -> Option<Self> {
+        let (frame, rest) = postcard::take_from_bytes(content).ok()?;
+        Some(Self { boot_times: postcard::from_bytes(rest).unwrap_or_default(), ..frame })
+    }
+
     pub(super) fn append_to(&self, output: &mut Vec<u8>) {
-        let content = postcard::to_stdvec(self).expect("a frame has only integers and bytes");
+        let content = postcard::to_stdvec(&(self, self.boot_times)).expect("a frame has only integers and bytes");
         output.extend((content.len() as u32).to_le_bytes());
         output.extend(xxh3_64_with_seed(&content, FORMAT_VERSION).to_le_bytes());
         output.extend(content);
@@ -73,7 +89,7 @@ impl<'a> FrameReader<'a> {
         let (length, checksum) = (PREFIX_BYTES + prefix.get_u32_le() as usize, prefix.get_u64_le());
         let content = self.peek_bytes(length)?.map(|bytes| &bytes[PREFIX_BYTES..]);
         let intact_content = content.filter(|content| xxh3_64_with_seed(content, FORMAT_VERSION) == checksum);
-        let frame = intact_content.and_then(|content| postcard::from_bytes(content).ok());
+        let frame = intact_content.and_then(Frame::decode);
         if frame.is_some() {
             self.buffer.advance(length);
             self.offset += length as u64;

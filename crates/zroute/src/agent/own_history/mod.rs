@@ -3,6 +3,7 @@
 //! No write depends on it. The files are not synced, and any loss shows as a gap between two frames.
 
 mod frame;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -13,9 +14,11 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
+use zroute_table::read_boot_clock;
 
-use self::frame::FrameReader;
+use self::frame::{BootTimes, FrameReader};
 pub(crate) use self::frame::{Frame, RowState};
+pub(crate) use self::snapshot::FrameSnapshot;
 use super::DataDirectory;
 use super::data_directory::retry_once;
 
@@ -44,6 +47,8 @@ struct State {
     removed_count: u64,
     /// The rows after the last frame, and the time since which this process has known them.
     current: (RowState, u64),
+    /// That time on the boot clock.
+    current_boot_time_ms: u64,
     /// The disk is slow or failing, so replies do not wait.
     is_behind: bool,
     /// In the order of their frames. There are none while `is_behind`.
@@ -86,12 +91,17 @@ fn send_due_replies(mut state: MutexGuard<'_, State>) {
     replies.into_iter().for_each(|reply| (reply.send)());
 }
 
+fn read_boot_time_ms() -> u64 {
+    read_boot_clock().as_millis() as u64
+}
+
 fn count_frame_bytes(frame: &Frame) -> usize {
     size_of::<Frame>() + frame.records.len()
 }
 
 pub(crate) struct OwnHistory {
     paths: [PathBuf; 2],
+    boot_id: u64,
     /// The bound on each file, and on the pending frames.
     max_segment_bytes: usize,
     /// It is never held during a system call.
@@ -101,32 +111,23 @@ pub(crate) struct OwnHistory {
     has_pending_frames: Condvar,
 }
 
-/// The frames at one instant.
-pub(crate) struct FrameSnapshot {
-    segments: [Segment; 2],
-    pending: Vec<Frame>,
-}
-
-impl FrameSnapshot {
-    /// Reads the frames, oldest first, each with whether changes are missing before it. The last has the current state.
-    pub(crate) fn iter_frames(&self) -> impl Iterator<Item = (Frame, bool)> {
-        // Frames that cannot be read are a gap in this answer.
-        let stored = (self.segments.iter().flatten())
-            .flat_map(|(file, length)| FrameReader::new(file, *length).map_while(Result::ok));
-        stored.chain(self.pending.iter().cloned()).scan(RowState::default(), |previous_end, frame| {
-            let follows_gap = std::mem::replace(previous_end, frame.end) != frame.start;
-            Some((frame, follows_gap))
-        })
-    }
-}
-
 impl OwnHistory {
     /// `current` is the state of the rows at `time_ms`.
-    pub(super) fn open(directory: &DataDirectory, max_bytes: usize, current: RowState, time_ms: u64) -> Self {
+    pub(super) fn open(
+        directory: &DataDirectory,
+        max_bytes: usize,
+        boot_id: u64,
+        current: RowState,
+        time_ms: u64,
+    ) -> Self {
         let paths = FILE_NAMES.map(|name| directory.get_file_path(name));
-        let state = Mutex::new(State { current: (current, time_ms), ..State::default() });
+        let state = Mutex::new(State {
+            current: (current, time_ms),
+            current_boot_time_ms: read_boot_time_ms(),
+            ..State::default()
+        });
         let (file_state, has_pending_frames) = Default::default();
-        Self { paths, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames }
+        Self { paths, boot_id, max_segment_bytes: max_bytes / 2, state, file_state, has_pending_frames }
     }
 
     /// Adds the records that lead to the current rows. `derive_records` gets the version of the last intact frame, and
@@ -163,11 +164,18 @@ impl OwnHistory {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Returns the frame of the `records` that lead from the last frame to `end`, at `end_ms` on the boot clock.
+    fn create_frame(&self, state: &State, records: Vec<u8>, end: RowState, end_ms: u64) -> Frame {
+        let (start, start_time_ms) = state.current;
+        let boot_times = Some(BootTimes { boot_id: self.boot_id, start_ms: state.current_boot_time_ms, end_ms });
+        Frame { start, end, start_time_ms, records: records.into(), boot_times }
+    }
+
     /// Adds the `records` that have led to `end`.
     pub(super) fn push_records(&self, records: Vec<u8>, end: RowState, time_ms: u64) {
-        let mut state = self.lock_state();
-        let (start, start_time_ms) = std::mem::replace(&mut state.current, (end, time_ms));
-        let frame = Frame { start, end, start_time_ms, records: records.into() };
+        let (boot_time_ms, mut state) = (read_boot_time_ms(), self.lock_state());
+        let frame = self.create_frame(&state, records, end, boot_time_ms);
+        (state.current, state.current_boot_time_ms) = ((end, time_ms), boot_time_ms);
         state.pending_bytes += count_frame_bytes(&frame);
         state.pending.push_back(frame);
         while state.pending_bytes > self.max_segment_bytes {
@@ -177,10 +185,11 @@ impl OwnHistory {
         self.has_pending_frames.notify_one();
     }
 
-    pub(crate) fn take_snapshot(&self) -> FrameSnapshot {
-        let state = self.lock_state();
-        let (start, start_time_ms) = state.current;
-        let last_frame = Frame { start, end: start, start_time_ms, records: Default::default() };
+    /// `withheld` has the records that the node has not handed over yet, and the state to which they lead.
+    pub(super) fn take_snapshot(&self, withheld: Option<(Vec<u8>, RowState)>) -> FrameSnapshot {
+        let (boot_time_ms, state) = (read_boot_time_ms(), self.lock_state());
+        let (records, end) = withheld.unwrap_or((Vec::new(), state.current.0));
+        let last_frame = self.create_frame(&state, records, end, boot_time_ms);
         let pending = state.pending.iter().cloned().chain([last_frame]).collect();
         FrameSnapshot { segments: state.segments.clone(), pending }
     }

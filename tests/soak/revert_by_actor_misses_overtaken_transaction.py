@@ -9,8 +9,6 @@ Expected: the revert routes all 1,500 instances again.
 Got: it undoes only the small write, and the app has no route.
 """
 
-# case: open K1031
-
 import http.client
 import json
 import random
@@ -43,7 +41,8 @@ def write_until_set(node, event):
         node.commit_changes([make_upsert("job", "job", weight=random.randint(1, 65535))])
 
 
-with Fleet(2) as fleet:
+# The history must hold all attempts, or its start is a gap.
+with Fleet(2, extra_arguments=["--history-disk-mib=256"]) as fleet:
     owner, observer = fleet.nodes
     ids = [f"web-{index}" for index in range(ROW_COUNT)]
     owner.commit_changes([make_upsert(row_id, "web") for row_id in ids])
