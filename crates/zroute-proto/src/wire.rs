@@ -97,7 +97,7 @@ pub struct LinkRecord {
     pub region: String,
     /// Whether the node is where the region's other members are.
     pub region_distance: RegionDistance,
-    /// What later releases say of the node.
+    /// The fields that release 0.4.0 lacks. The first byte is [`Self::is_final`].
     pub unknown_fields: UnknownFields,
     /// Address for peers.
     pub address: SocketAddr,
@@ -123,6 +123,23 @@ pub struct LinkRecord {
     pub last_writer: Option<WriterId>,
     /// Neighbors, in ascending order of id.
     pub links: Vec<RecordLink>,
+}
+
+impl LinkRecord {
+    /// Returns whether the process has issued this record when it left the fleet, and issues no other.
+    pub(crate) fn is_final(&self) -> bool {
+        self.unknown_fields.0.first() == Some(&1)
+    }
+
+    /// Returns the final record that follows this one. It has no links, so that no path leads through its node.
+    pub(crate) fn to_final(&self) -> Self {
+        Self {
+            unknown_fields: UnknownFields([1].into()),
+            sequence: self.sequence + 1,
+            links: Vec::new(),
+            ..self.clone()
+        }
+    }
 }
 
 /// A link record with what other nodes add to it.

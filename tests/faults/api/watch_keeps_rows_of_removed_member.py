@@ -8,7 +8,7 @@ and drops the changes. The client keeps those rows, with their hosts, as long as
 --control waits 1 s between the removals.
 """
 
-# case: open K1065
+# case: fixed K1065
 
 import collections
 import contextlib

@@ -5,34 +5,42 @@ Trigger: no fault. Two servers run `zroute leave` concurrently. --control runs t
 Expected: both agents exit with 3, since the remaining server has stored both leaves.
 Got: an agent waits 10 s for a second holder that no longer exists, and exits with 1. The packaged unit restarts it, which
 revokes its removal. After its host's shutdown it is a dead member, and the remaining server has no quorum after a reboot.
+--all lets all three servers leave, and --many eight of ten.
 """
 
-# case: open K1074
+# case: fixed K1074
+# case: fixed K1074 -- --all
+# case: fixed K1074 -- --many
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
+from harness import IS_CONTROL, Fleet, make_upsert, report_result
+from polling import is_true_within
 
 LEAVE_EXIT_CODE = 3
-ATTEMPT_COUNT = 5
+NODE_COUNT, REMAINING_COUNT, ATTEMPT_COUNT = (
+    (3, 0, 2) if "--all" in sys.argv else (10, 2, 2) if "--many" in sys.argv else (3, 1, 5)
+)
+
+
+def count_members():
+    return [len(node.get_json("/v1/members")["members"]) for node in fleet.nodes[:REMAINING_COUNT]]
+
 
 for attempt_index in range(ATTEMPT_COUNT):
-    with Fleet(3) as fleet, ThreadPoolExecutor(1 if IS_CONTROL else 2) as executor:
-        remaining_node, *leaving_nodes = fleet.nodes
+    with Fleet(NODE_COUNT) as fleet, ThreadPoolExecutor(1 if IS_CONTROL else NODE_COUNT) as executor:
+        leaving_nodes = fleet.nodes[REMAINING_COUNT:]
         for node in fleet.nodes:
             node.commit_changes([make_upsert(f"web-{node.name}", "web")])
         time.sleep(3)
         results = list(executor.map(lambda node: node.run_cli("leave"), leaving_nodes))
+        if errors := [result.stderr.strip() for result in results if result.returncode != 0]:
+            report_result(True, f"attempt {attempt_index}: {len(errors)} leaves have failed: {set(errors)}")
         exit_codes = [node.process.wait(15) for node in leaving_nodes]
-        for node, exit_code, result in zip(leaving_nodes, exit_codes, results):
-            if exit_code != LEAVE_EXIT_CODE:
-                node.start()
-                wait_until(node.is_ready, 30, f"{node.name} is ready")
-                names = [member["node"] for member in remaining_node.get_json("/v1/members")["members"]]
-                report_result(
-                    True,
-                    f"attempt {attempt_index}: the agents exited with {exit_codes}: {result.stderr.strip()!r}; "
-                    f"after the restart of {node.name}, the members are {names}",
-                )
-report_result(False, f"both agents have exited with {LEAVE_EXIT_CODE} in {ATTEMPT_COUNT} attempts")
+        if set(exit_codes) != {LEAVE_EXIT_CODE} or not is_true_within(
+            lambda: set(count_members()) <= {REMAINING_COUNT}, 15
+        ):
+            report_result(True, f"attempt {attempt_index}: exit codes {exit_codes}, member counts {count_members()}")
+report_result(False, f"all agents have exited with {LEAVE_EXIT_CODE} in {ATTEMPT_COUNT} attempts")

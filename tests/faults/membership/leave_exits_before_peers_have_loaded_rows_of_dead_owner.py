@@ -9,7 +9,7 @@ Got: the leave is confirmed at once, the peers roll their loads back, and the ow
 --earlier-row gives the two servers one earlier row of the owner. The leave then notices what they lack, and it holds.
 """
 
-# case: open K1004
+# case: fixed K1004
 
 import os
 import sys

@@ -9,7 +9,7 @@ Got: both exit with 1, and name the server that has left as pending and as a liv
 `--allow-unreachable 1` does not help.
 """
 
-# case: open K1073
+# case: fixed K1073
 
 import time
 from concurrent.futures import ThreadPoolExecutor

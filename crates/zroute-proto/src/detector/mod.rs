@@ -23,7 +23,7 @@ use crate::owner_map::OwnerMap;
 use crate::stall_clock::StallClock;
 use crate::state::{Death, Liveness, SummaryUpdate};
 use crate::timers::{NEVER, Time, Timer, millis};
-use crate::topology::Topology;
+use crate::topology::{Member, Topology};
 use crate::wire::{HeartbeatPacket, ReportedDeath, Summary};
 
 /// An owner that returns may be confirmed by an answer of this age. Nodes see a return at different times, and all
@@ -309,7 +309,7 @@ impl FailureDetector {
             let (index, is_reachable) = (entry.index, graph.is_reachable(entry.index));
             let has_working_path = graph.has_working_path(index);
             self.heartbeats.observe_path(now, index, has_working_path);
-            deadline = deadline.min(self.update_member(now, index, is_reachable, &mut events));
+            deadline = deadline.min(self.update_member(now, entry, is_reachable, &mut events));
             let member = &mut self.members[index];
             // Delays and pauses add up along a path, so the heartbeats of a member with one may only be late.
             let lag = (member.is_death_unverified && is_reachable).then(|| self.heartbeats.get_lag(now, index));
@@ -342,20 +342,21 @@ impl FailureDetector {
     fn update_member(
         &mut self,
         now: Time,
-        index: OwnerIndex,
+        entry: &Member,
         is_reachable: bool,
         events: &mut Vec<(OwnerIndex, DetectorEvent)>,
     ) -> Time {
+        let (index, has_left) = (entry.index, entry.has_left());
         let member = &mut self.members[index];
         if member.death.is_some() {
             // Its confirmation needs a path.
-            if !is_reachable || !self.heartbeats.has_returned(now, index) {
+            if has_left || !is_reachable || !self.heartbeats.has_returned(now, index) {
                 return NEVER;
             }
             *member = MemberState { death: None, is_death_unverified: false };
             events.push((index, DetectorEvent::Returned));
         }
-        self.heartbeats.check_expiry(now, index, is_reachable).unwrap_or_else(|| {
+        self.heartbeats.check_expiry(now, index, is_reachable).filter(|_| !has_left).unwrap_or_else(|| {
             *member =
                 MemberState { death: Some(Death { as_of: now, dead_for: Duration::ZERO }), is_death_unverified: true };
             events.push((index, DetectorEvent::Died));

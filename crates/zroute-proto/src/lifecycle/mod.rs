@@ -17,6 +17,7 @@ use zroute_table::OwnerIndex;
 
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::OwnRows;
+pub(crate) use self::departure::count_leave_holders;
 use self::departure::{Departure, DepartureCause};
 use self::name_check::{NameCheck, NameStatus};
 use self::quorum::Quorum;
@@ -252,15 +253,19 @@ impl Lifecycle {
         } else {
             (DepartureCause::Refused(address), cx.replicas[cx.env.own_index].replica.history.has_changes())
         };
-        self.departure = Some(Departure::new(cx, cause, has_dots_to_offer.into()));
+        self.departure = Some(Departure::new(cx, cause, has_dots_to_offer));
         self.state = LifecycleState::Departing;
         LifecycleEvent::Fenced(address)
     }
 
-    /// Ends the node once `required_count` peers have its removal.
-    pub(crate) fn leave(&mut self, cx: &Context<'_>, required_count: usize) {
-        self.departure = Some(Departure::new(cx, DepartureCause::Leave, required_count));
+    /// Ends the node once [`count_leave_holders`] peers have its removal.
+    pub(crate) fn leave(&mut self, cx: &Context<'_>) {
+        self.departure = Some(Departure::new(cx, DepartureCause::Leave, true));
         self.state = LifecycleState::Departing;
+    }
+
+    pub(crate) fn get_departure(&self) -> Option<&Departure> {
+        self.departure.as_ref()
     }
 
     pub(crate) fn get_departure_mut(&mut self) -> Option<&mut Departure> {

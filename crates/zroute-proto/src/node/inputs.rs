@@ -255,7 +255,7 @@ impl Node {
             // A node that waits for its name has no path to any member, so it would report all of them as dead.
             Message::Digest { .. } if self.lifecycle.get_conflicting_address().is_some() => {}
             Message::Digest { .. } if self.is_fenced() => {}
-            Message::Differences(differences) if self.is_fenced() => self.offer_rows(connection, &differences),
+            Message::Differences(differences) if self.is_fenced() => self.offer_rows(connection, differences),
             Message::Digest { map_buckets, head_buckets } => {
                 self.with_sync(|sync, cx| sync.handle_digest(cx, connection, &map_buckets, &head_buckets))
             }
@@ -274,6 +274,7 @@ impl Node {
                     }
                     self.record_own_row_request();
                 }
+                self.record_page_requests(connection, &requests);
                 self.with_sync(|sync, cx| sync.handle_fetch_requests(cx, connection, requests))
             }
             Message::FetchReplies(replies) => {
@@ -359,7 +360,10 @@ impl Node {
     }
 
     fn dispatch_payload(&mut self, source: NodeId, payload: Payload) {
-        if self.is_fenced() {
+        if let Some(departure) = self.lifecycle.get_departure_mut() {
+            if let Payload::HeadAnswer(_, head) = &payload {
+                departure.record_owner_head(source, &head.coverage);
+            }
             // All else is for the process that keeps the name.
             if !matches!(payload, Payload::SnapshotQuery(..) | Payload::WriterQuery(..)) {
                 return;

@@ -133,8 +133,10 @@ impl Node {
             self.replicas.list_restored_rows(&mut self.env, index);
         }
         let is_removed = self.topology[index].is_removed();
+        // A member that has left frees its space by its deletes, which a purged replica would refuse.
+        let may_purge_early = is_removed && !self.topology[index].has_left();
         if !self.replicas[index].is_purged
-            && (dead_for >= retention || (is_removed && self.replicas.is_short_of_space(self.env.now)))
+            && (dead_for >= retention || (may_purge_early && self.replicas.is_short_of_space(self.env.now)))
         {
             if let Err(retry_at) = self.replicas.admit_pass(&mut self.env, index) {
                 return Some(retry_at);

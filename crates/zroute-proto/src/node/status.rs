@@ -277,6 +277,11 @@ impl Node {
         self.get_member_by_index(self.topology.get_index(id)?)
     }
 
+    /// Returns whether a member's rows wait for new standings, as after its removal. [`crate::Event::MemberChanged`] follows those.
+    pub fn has_outdated_standings(&self, id: NodeId) -> bool {
+        self.topology.get_index(id).is_some_and(|index| self.replicas[index].has_outdated_standings())
+    }
+
     /// Returns the member whose rows have `index`, unless it is purged.
     pub fn get_member_by_index(&self, index: OwnerIndex) -> Option<MemberView<'_>> {
         self.create_view(self.replicas.get(index)?)

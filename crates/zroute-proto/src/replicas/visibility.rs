@@ -111,7 +111,7 @@ impl OwnerState {
     }
 
     /// Returns whether the rows wait for a pass that may end their routes, as after a reboot of the owner's host.
-    fn has_outdated_standings(&self) -> bool {
+    pub(crate) fn has_outdated_standings(&self) -> bool {
         self.replica.history.changes.has_new_standings
     }
 

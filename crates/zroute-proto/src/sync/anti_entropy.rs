@@ -17,6 +17,7 @@ use crate::link::Link;
 use crate::network::{Channel, ConnectionId};
 use crate::rejection::RejectionReason;
 use crate::replicas::{Confirmation, OwnerState, RESTORED_SEQUENCE};
+use crate::state::LifecycleState;
 use crate::timers::{Timer, millis};
 use crate::topology::Member;
 use crate::wire::{Differences, Head, Message, Payload, Phase, Removal};
@@ -92,7 +93,12 @@ impl Synchronizer {
 
     pub(crate) fn send_digest(&mut self, cx: &mut Context<'_>, connection: ConnectionId, includes_heads: bool) {
         let bucket_count = (cx.topology.count_members() / MEMBERS_PER_BUCKET).next_power_of_two().min(MAX_BUCKETS);
-        let head_buckets = if includes_heads { self.hash_head_buckets(cx, bucket_count) } else { Vec::new() };
+        let head_buckets = match cx.state {
+            _ if !includes_heads => Vec::new(),
+            // An owner that an answer omits may be equal there or missing. An empty bucket asks for all heads.
+            LifecycleState::Departing => vec![0],
+            _ => self.hash_head_buckets(cx, bucket_count),
+        };
         let message = Message::Digest { map_buckets: self.hash_map_buckets(cx, bucket_count), head_buckets };
         cx.links.send_message(connection, Channel::Control, &message);
     }

@@ -375,9 +375,12 @@ impl Topology {
             self.peering.purged_addresses.retain(|address| *address != member.record.address);
         }
         let get_address = |id| self.members.get(id).map(|member| member.record.address);
-        let neighbors: Vec<_> =
-            cx.links.get_adjacencies().keys().copied().filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
-        let member_count = self.members.iter().filter(|member| !is_purged(member.index)).count();
+        // A removal is stored at once, but its member can stay adjacent, reachable and listed for seconds.
+        let is_removed = |id| self.members.get(id).is_some_and(Member::is_removed);
+        let neighbor_ids = cx.links.get_adjacencies().keys().copied().filter(|id| !is_removed(*id));
+        let neighbors: Vec<_> = neighbor_ids.filter_map(get_address).take(MAX_STORED_ADDRESSES).collect();
+        let member_count =
+            self.members.iter().filter(|member| !member.is_removed() && !is_purged(member.index)).count();
         let is_alone = member_count == 1;
         if cx.state.get_phase() == Phase::Joining {
             return;
@@ -393,7 +396,7 @@ impl Topology {
         let others = known_ids.filter(|id| *id != cx.env.id).filter_map(get_address);
         let others = others.chain(self.peering.unmet_addresses.iter().copied()).take(MAX_STORED_ADDRESSES).collect();
         let purged = self.peering.purged_addresses.clone();
-        let alive_count = self.graph.count_reachable();
+        let alive_count = self.graph.count_reachable().min(member_count);
         let to_stored =
             |member: &Member| StoredMember { record: member.record.clone(), removal: member.removal.clone() };
         let listed = self.members.iter().filter(|member| member.is_removed() || !is_purged(member.index));

@@ -18,6 +18,16 @@ impl Member {
         self.removal.as_ref().is_some_and(Removal::is_active)
     }
 
+    /// Returns whether the member has removed itself. It is then dead, whatever the age of its heartbeat.
+    pub(crate) fn has_left(&self) -> bool {
+        self.is_removed() && self.record.is_final()
+    }
+
+    /// Returns the entry with which this node tells its peers that it has left.
+    pub(crate) fn to_final_entry(&self) -> MapEntry {
+        MapEntry { record: self.record.to_final(), removal: self.removal.clone(), death: None }
+    }
+
     /// Returns whether a join with `removal` would change the member's.
     pub(crate) fn lacks_removal(&self, removal: Option<&Removal>) -> bool {
         removal.is_some_and(|removal| self.removal.as_ref().is_none_or(|held| !held.includes(removal)))

@@ -11,7 +11,7 @@ pub const FIRST_UNKNOWN_KIND: u8 = 7;
 /// Every node stores this much for each member at most.
 const MAX_FIELD_BYTES: usize = 1024;
 
-/// The fields that later releases add to a value which nodes store and encode again. This release keeps them unread.
+/// The fields that later releases add to a value which nodes store and encode again. A release keeps those that it does not read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct UnknownFields(pub Box<[u8]>);
 

@@ -113,7 +113,11 @@ impl Driver {
         let feed = &mut self.outputs.feed;
         let Some(PublishedState { owners, pending_pages, .. }) = &mut feed.published else { return };
         let Some(member) = self.node.get_member(id) else {
-            owners.remove(&id);
+            match owners.get_mut(&id) {
+                // The pass that hides its rows has to wait, and its changes need this view.
+                Some(owner) if self.node.has_outdated_standings(id) => owner.is_readable = false,
+                _ => _ = owners.remove(&id),
+            }
             return;
         };
         let owner = create_owner_view(&member);

@@ -12,10 +12,10 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::IntoParams;
 use zroute_client::{Members, Regions, Survey};
-use zroute_proto::{RemoveError, Write};
+use zroute_proto::{LeaveError, RemoveError, Write};
 
 use super::ApiState;
 use super::client_connection::ClientConnection;
@@ -24,6 +24,9 @@ use super::parameters::{Query, Segment, parse_name, parse_seconds};
 use super::writes::{acquire_write_permit, convert_write_error, submit_write};
 use crate::agent::{Agent, ProtocolStopped};
 
+/// A leave waits this long for its links, since the neighbors may just have left, and retries at this interval.
+const LEAVE_LINK_TIMEOUT: Duration = Duration::from_secs(5);
+const LEAVE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A node answers 1.5 s after the query. One that has not after this time is asked again.
 const SURVEY_RETRY_INTERVAL: Duration = Duration::from_millis(2500);
 
@@ -77,12 +80,17 @@ pub(super) async fn remove_member(State(agent): State<Arc<Agent>>, Segment(node)
 pub(super) async fn leave_fleet(State(api): State<Arc<ApiState>>) -> ApiResult<StatusCode> {
     let agent = &api.agent;
     agent.check_ready()?;
-    // The shutdown waits for the permit.
-    let _write_permit = acquire_write_permit(&api)?;
-    let (sender, receiver) = oneshot::channel();
-    let report_result = Box::new(move |result| drop(sender.send(result)));
-    let result = agent.protocol.run_query(|driver| driver.start_leave(report_result)).await?;
-    result.map_err(|error| ApiError::unavailable("cannot_leave", format!("cannot leave: {error}")))?;
+    let deadline = Instant::now() + LEAVE_LINK_TIMEOUT;
+    let (receiver, _write_permit) = loop {
+        // The shutdown waits for the permit.
+        let (write_permit, (sender, receiver)) = (acquire_write_permit(&api)?, oneshot::channel());
+        let report_result = Box::new(move |result| drop(sender.send(result)));
+        match agent.protocol.run_query(|driver| driver.start_leave(report_result)).await? {
+            Ok(()) => break (receiver, write_permit),
+            Err(LeaveError::Disconnected) if Instant::now() < deadline => sleep(LEAVE_RETRY_INTERVAL).await,
+            Err(error) => return Err(ApiError::unavailable("cannot_leave", format!("cannot leave: {error}"))),
+        }
+    };
     receiver.await.map_err(|_| ProtocolStopped)?.map_err(convert_write_error)?;
     agent.wait_for_leave().await.map_err(|error| ApiError::unavailable("cannot_leave", error.to_string()))?;
     Ok(StatusCode::NO_CONTENT)
