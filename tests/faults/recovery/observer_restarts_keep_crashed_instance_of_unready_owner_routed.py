@@ -9,7 +9,7 @@ Got: it does for as long as its restarts are under 25 s apart.
 --control omits the observer's restarts.
 """
 
-# case: open K150
+# case: fixed K150
 
 import signal
 import socket

@@ -134,14 +134,14 @@ impl ReplicaStore {
     pub(crate) fn update_readiness(&mut self, env: &mut Environment, index: OwnerIndex, is_ready: bool) -> Time {
         let readiness = match self.members[index].readiness {
             _ if is_ready || index == env.own_index => Readiness::Ready,
-            Readiness::Ready => Readiness::StartingSince(env.now),
-            Readiness::StartingSince(since) if env.now < since + START_BOUND => Readiness::StartingSince(since),
+            Readiness::Ready => Readiness::StartingUntil(env.now + START_BOUND),
+            Readiness::StartingUntil(deadline) if env.now < deadline => Readiness::StartingUntil(deadline),
             _ => Readiness::Overdue,
         };
         if std::mem::replace(&mut self.members[index].readiness, readiness) != readiness {
             self.update_visibility(env, index);
         }
-        if let Readiness::StartingSince(since) = readiness { since + START_BOUND } else { NEVER }
+        if let Readiness::StartingUntil(deadline) = readiness { deadline } else { NEVER }
     }
 
     /// Asks an owner again if the replica waits for dots, which the owner may have lost.

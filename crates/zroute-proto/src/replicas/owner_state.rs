@@ -38,9 +38,9 @@ pub(crate) enum Confirmation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Readiness {
     Ready,
-    /// No link record has shown it as ready since this time, however often it has restarted.
-    StartingSince(Time),
-    /// That has lasted for [`START_BOUND`](crate::durations::START_BOUND).
+    /// It is overdue from this time on unless a link record shows it as ready, however often it or this node restarts.
+    StartingUntil(Time),
+    /// It has not been ready for [`START_BOUND`](crate::durations::START_BOUND).
     Overdue,
 }
 

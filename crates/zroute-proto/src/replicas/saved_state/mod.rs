@@ -87,6 +87,8 @@ pub(crate) struct SavedOwner {
     pub is_start_overdue: bool,
     /// See [`OwnerState::has_died`].
     pub has_died: bool,
+    /// The time of [`Readiness::StartingUntil`], in milliseconds on the host's clock. Earlier releases have padding here.
+    pub start_deadline_ms: Option<u64>,
 }
 
 pub(crate) fn encode_state(state: &impl Serialize) -> Vec<u8> {
@@ -104,11 +106,16 @@ pub(crate) fn decode_state<T: for<'a> Deserialize<'a>>(bytes: &[u8]) -> Option<T
 }
 
 /// Saves `member`, with its `death` on the host's clock. The next process discards a member that is purged.
-fn save_owner(table: &mut Writer, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
+fn save_owner(table: &mut Writer, saved: &SavedState, member: &OwnerState, address: SocketAddr, death: Option<Death>) {
     let OwnerState { index, is_monotonic, is_unmute_pending, has_died, .. } = *member;
     let is_start_overdue = member.readiness == Readiness::Overdue;
+    let start_deadline_ms = match member.readiness {
+        Readiness::StartingUntil(deadline) => Some(saved.to_host_time(deadline).as_millis() as u64),
+        Readiness::Ready | Readiness::Overdue => None,
+    };
     let death = death.filter(|_| member.liveness == Liveness::Dead);
-    let state = SavedOwner { address, death, is_monotonic, is_unmute_pending, is_start_overdue, has_died };
+    let state =
+        SavedOwner { address, death, is_monotonic, is_unmute_pending, is_start_overdue, has_died, start_deadline_ms };
     let encoded = if member.is_purged { Vec::new() } else { encode_padded_state(&state, PADDED_OWNER_BYTES) };
     if encoded != table.get_owner_state(index) {
         // Only a member's first state can fail to fit.
@@ -167,6 +174,11 @@ impl SavedState {
         self.boot_id
     }
 
+    /// Converts a time on the host's clock. One before this node's start becomes that start.
+    fn to_node_time(&self, host_time: Duration) -> Time {
+        self.start_time + host_time.saturating_sub(self.host_start_time)
+    }
+
     fn to_host_time(&self, time: Time) -> Duration {
         self.host_start_time + (time - self.start_time)
     }
@@ -199,7 +211,7 @@ impl ReplicaStore {
             let (address, death) = describe_member(index);
             let death = death.map(|death| Death { as_of: self.saved_state.to_host_time(death.as_of), ..death });
             let (member, table) = (&self.members[index], &mut self.store.table);
-            save_owner(table, member, address, death);
+            save_owner(table, &self.saved_state, member, address, death);
             if member.state_before_load.is_none() && !table.get_owner_archive(member.index).is_empty() {
                 delete_load_backup(table, member.index);
             }
@@ -225,7 +237,7 @@ impl ReplicaStore {
     /// Updates the saved state of a member, except its address and its death. Call it before the visibility changes.
     pub(super) fn save_visibility_inputs(&mut self, index: OwnerIndex) {
         if let Some(saved) = load_owner(&self.store.table, index).filter(|_| !self.has_overflow(index)) {
-            save_owner(&mut self.store.table, &self.members[index], saved.address, saved.death);
+            save_owner(&mut self.store.table, &self.saved_state, &self.members[index], saved.address, saved.death);
         }
     }
 

@@ -26,6 +26,7 @@ use crate::replicas::checkpoint::DETACHED_STATE;
 use crate::replicas::owner_state::{OwnerState, Readiness};
 use crate::replicas::visibility::Visibility;
 use crate::state::{Death, Liveness};
+use crate::timers::millis;
 use crate::wire::{LinkRecord, RESTORED_SEQUENCE};
 
 fn load_node_state(table: &Writer) -> Option<NodeState> {
@@ -288,6 +289,11 @@ impl ReplicaStore {
             return None;
         };
         ids.insert(id);
+        let readiness = match state.start_deadline_ms {
+            _ if state.is_start_overdue => Readiness::Overdue,
+            Some(time_ms) => Readiness::StartingUntil(self.saved_state.to_node_time(millis(time_ms))),
+            None => Readiness::Ready,
+        };
         let record = LinkRecord {
             lock_id: None,
             uptime_s: 0,
@@ -301,7 +307,7 @@ impl ReplicaStore {
             boot_id: replica.history.get_live_boot_id(),
             sequence: RESTORED_SEQUENCE,
             is_established: state.is_monotonic || !replica.get_seen().is_empty(),
-            is_ready: !state.is_start_overdue,
+            is_ready: readiness == Readiness::Ready,
             is_provisional: false,
             last_writer: replica.history.find_last_writer(),
             links: Vec::new(),
@@ -314,7 +320,7 @@ impl ReplicaStore {
         (member.is_established, member.announced_writer) = (record.is_established, record.last_writer);
         (member.is_muted, member.is_unmute_pending, member.has_died) =
             (self.muted.contains(&id), state.is_unmute_pending, state.has_died);
-        member.readiness = if state.is_start_overdue { Readiness::Overdue } else { Readiness::Ready };
+        member.readiness = readiness;
         member.unfinished_merge = base.unfinished_merge.filter(|_| !base.is_loading);
         member.visibility = Visibility {
             routes,

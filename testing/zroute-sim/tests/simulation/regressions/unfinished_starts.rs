@@ -45,6 +45,26 @@ fn restarted_peer_keeps_an_unready_owner_unrouted() -> TestResult {
     })
 }
 
+/// K150.
+#[test]
+fn restarts_of_a_peer_do_not_postpone_the_mask_of_an_unready_owner() -> TestResult {
+    run_scenario(&[("nrt", 4)], |simulation| {
+        simulation.apply_action(Action::Kill(3))?;
+        for round in 0..18 {
+            for &host in if round % 7 == 6 { &[OWNER, OBSERVER][..] } else { &[OWNER] } {
+                simulation.apply_action(Action::KeepTable(host))?;
+                simulation.restart_agent(host, DiskState::Current)?;
+            }
+            simulation.run_for(seconds(2.5))?;
+            let is_routed = simulation.is_fresh(OBSERVER) && !simulation.get_routed_keys(OBSERVER, OWNER).is_empty();
+            assert!(round < 10 || !is_routed, "routed in round {round}");
+        }
+        simulation
+            .wait_until(seconds(8.0), |simulation| simulation.is_routed_everywhere(OWNER, &INITIAL_KEYS))
+            .map(drop)
+    })
+}
+
 fn pass_checks(simulation: &mut Simulation) {
     for (id, task) in simulation.get_node_mut(OWNER).unwrap().take_check_updates() {
         simulation.report_check_result(OWNER, &id, task.unwrap().generation, None);

@@ -81,6 +81,7 @@ impl OwnerMigration<'_> {
             is_unmute_pending: owner.is_unmute_pending,
             is_start_overdue: owner.is_start_overdue,
             has_died: owner.has_seen_boot_end,
+            start_deadline_ms: None,
         };
         self.table.set_owner_state(self.index, &encode_padded_state(&state, PADDED_OWNER_BYTES))
     }
