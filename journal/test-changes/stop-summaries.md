@@ -8,3 +8,9 @@
 | `purge_of_a_member_changes_no_route_over_two_delayed_hops` | It is no longer expected to fail | K521 is fixed |
 | `policed_link_delays_stop_until_bulk_write_ends.py` | `open` became `fixed` | The bug is fixed |
 | `log-4.txt`, `wire-4.txt` | Rewritten | The transaction header and the summary have new fields |
+
+## The availability checker and the deadline of a missing stop (K1020)
+
+The simulated driver now limits its renewal as the agent's does, so a table expires at the deadline of a missing stop unless the node runs and masks that owner. In seed 313 a starved node
+did not run in time after a heal, and the checker reported its stale table. It now allows that one case, from the deadline until the node's next step. A table that is stale after a step still fails,
+and `missing_stop_never_makes_the_table_of_a_running_observer_stale` requires that a node which is not starved takes that step in time.

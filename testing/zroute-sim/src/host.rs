@@ -33,6 +33,8 @@ pub(crate) struct Process {
     pub(crate) has_resumed_table: bool,
     /// When the driver last renewed the table's freshness.
     pub(crate) renewal_time: Option<Time>,
+    /// The node's limit on that renewal, in the simulation's time.
+    pub(crate) table_expiry: Time,
     /// See [`crate::Action::KillAfterStores`].
     pub(crate) remaining_store_count: Option<u32>,
     /// That kill has happened, so only the table of `node` is valid.
@@ -162,6 +164,7 @@ impl Host {
             is_ready: false,
             has_resumed_table,
             renewal_time: None,
+            table_expiry: Time::MAX,
             remaining_store_count: None,
             is_interrupted: false,
             submitted_writes: Vec::new(),
@@ -322,6 +325,9 @@ impl Host {
         }
         if process.renewal_time.is_none_or(|time| time + RENEWAL_INTERVAL <= now) && node.is_fresh() {
             process.renewal_time = Some(now);
+        }
+        if node.is_fresh() {
+            process.table_expiry = node.get_table_expiry().saturating_add(process.clock_origin);
         }
 
         let is_busy = deadline <= clock;

@@ -125,6 +125,8 @@ pub(crate) struct NodeView {
     pub(crate) first_renewal_time: Time,
     pub(crate) last_renewal_time: Time,
     pub(crate) fresh_until: Time,
+    /// A missing stop has shortened the last renewal, and the process has had no step since `fresh_until` to mask its owner.
+    pub(crate) is_expiry_pending: bool,
     /// When the process lost its node name to another, and began its handover.
     pub(crate) fenced_at: Option<Time>,
     pub(crate) digest: u64,

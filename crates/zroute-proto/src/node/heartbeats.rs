@@ -4,7 +4,7 @@ use super::Node;
 use crate::lifecycle::Lifecycle;
 use crate::network::{ConnectionId, Network};
 use crate::stops::{self, StopTracker};
-use crate::timers::Timer;
+use crate::timers::Time;
 use crate::wire::HeartbeatPacket;
 
 impl Node {
@@ -23,23 +23,26 @@ impl Node {
         }
     }
 
+    /// Returns the time from which the table must be stale because it lacks a stop of an owner that is not masked, or
+    /// `Time::MAX`. It can change in either direction with each [`Self::advance`], and the driver's renewal must follow at once.
+    pub fn get_table_expiry(&self) -> Time {
+        self.stops.get_table_expiry()
+    }
+
     /// Compares the replicas with the heartbeats' summaries. The table must have no uncommitted rows.
     pub(super) fn check_stops(&mut self) {
         let updates = Vec::from_iter(self.detector.take_summary_updates(self.env.now));
         self.with_stops(|stops, cx| {
             stops.handle_updates(cx, &updates);
-            if cx.env.timers.take_due(Timer::Stops, cx.env.now) {
-                stops.check_pending_owners(cx);
-            }
+            stops.check_pending_owners(cx);
         });
     }
 
     /// Makes `call` after the tracker has got all stops that have been flooded.
     pub(super) fn with_stops(&mut self, call: impl FnOnce(&mut StopTracker, &mut stops::Context<'_>)) {
-        let Self { stops, env, detector, replicas, flooder, .. } = self;
+        let Self { stops, env, replicas, flooder, .. } = self;
         stops.record_live_stops(flooder.drain_live_stops().as_slice());
-        let run_time = detector.get_clock().get_run_time(env.now);
-        call(stops, &mut stops::Context { env, run_time, replicas });
+        call(stops, &mut stops::Context { env, replicas });
     }
 
     pub(super) fn send_heartbeats(&mut self, may_be_early: bool, network: &mut dyn Network) {

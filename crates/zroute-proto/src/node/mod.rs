@@ -123,6 +123,7 @@ impl Node {
         self.advance_checkpoint();
         let has_maintenance = self.replicas.run_maintenance(&mut self.env);
         let deadline = self.env.timers.get_next_deadline().min(if has_maintenance { now } else { NEVER });
+        let deadline = deadline.min(self.stops.get_mask_deadline());
         self.links.set_wake_time(deadline.max(self.env.now));
         deadline
     }

@@ -1,20 +1,22 @@
 //! [`StopTracker`]: whether this node has applied every stop that an owner's heartbeat proves to exist.
 //!
 //! Each heartbeat names a [`Summary`] of its owner's stops. An owner is masked while the replica does not cover a
-//! summary that is overdue, so no stopped instance stays a fresh route for longer than [`STOP_TIMEOUT`] while heartbeats
-//! arrive. Other changes may be missing for any time.
+//! summary that is overdue. Until then the summary's deadline limits the table's freshness, so it also holds if this node
+//! pauses, ends or restarts. Other changes may be missing for any time.
 
+mod deadline;
 mod history;
 mod own;
 mod replica;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zroute_table::OwnerIndex;
 
+use self::deadline::{MIN_MASK_LEAD, MIN_STOP_GRACE, STOP_TIMEOUT, StopDeadline};
 use self::history::identify_history;
 use self::own::OwnStops;
 use self::replica::ReplicaStops;
@@ -24,16 +26,12 @@ use crate::identity::dots::{Dot, DotSet};
 use crate::owner_map::OwnerMap;
 use crate::replicas::ReplicaStore;
 use crate::state::{Class, SummaryUpdate};
-use crate::timers::{Timer, millis};
+use crate::timers::{NEVER, Time, Timer, millis};
 use crate::wire::{ProcessId, Summary};
 
-/// An owner is masked this long after its last heartbeat whose stops the replica has.
-const STOP_TIMEOUT: Duration = millis(4500);
-/// A stop gets this long to follow its heartbeat, also if the previous one is old because a node on the path has paused.
-const MIN_STOP_GRACE: Duration = millis(900);
 /// A mask ends only if no other stop is due within this time, so a replica that stays about one timeout behind does not flap.
 const UNMASK_MARGIN: Duration = millis(800);
-/// Interval at which the replicas of masked owners are checked.
+/// Interval at which the replicas of pending owners are checked, so that a stop which has arrived soon limits no renewal.
 const CHECK_INTERVAL: Duration = millis(50);
 /// A check visits every owner with an uncovered summary, so a series of checks has this interval for each, up to the maximum.
 const CHECK_INTERVAL_PER_OWNER: Duration = Duration::from_micros(250);
@@ -53,8 +51,6 @@ const _: () = assert_ascending(&[
 /// What the tracker uses.
 pub(crate) struct Context<'a> {
     pub env: &'a mut Environment,
-    /// The time for which this process has run, without its stalls. It is the clock of all deadlines.
-    pub run_time: Duration,
     pub replicas: &'a mut ReplicaStore,
 }
 
@@ -63,14 +59,23 @@ pub(crate) struct StopTracker {
     own_index: OwnerIndex,
     own: OwnStops,
     owners: OwnerMap<ReplicaStops>,
-    /// The owners that have a summary which the replica did not cover at the last check.
-    pending_owners: BTreeSet<OwnerIndex>,
+    /// The owners that have a summary which the replica did not cover at the last check, with the first one's
+    /// [`StopDeadline::expires_at`].
+    pending_owners: BTreeMap<OwnerIndex, Time>,
+    /// Those that are not masked for it, in the order of that time.
+    expiries: BTreeSet<(Time, OwnerIndex)>,
 }
 
 impl StopTracker {
     pub(crate) fn new(env: &Environment, replicas: &ReplicaStore) -> Self {
         let (own_index, own) = (env.own_index, OwnStops::default());
-        let mut tracker = Self { own_index, own, owners: OwnerMap::default(), pending_owners: BTreeSet::new() };
+        let mut tracker = Self {
+            own_index,
+            own,
+            owners: OwnerMap::default(),
+            pending_owners: BTreeMap::new(),
+            expiries: BTreeSet::new(),
+        };
         tracker.record_inherited_stops(env, replicas);
         tracker
     }
@@ -130,7 +135,7 @@ impl StopTracker {
         if self.owners.get(index).is_some() {
             self.owners.remove(index);
         }
-        self.pending_owners.remove(&index);
+        self.remove_pending_owner(index);
     }
 
     /// Like [`Self::handle_update`] for each of `updates`, with their cache misses overlapped.
@@ -144,36 +149,59 @@ impl StopTracker {
 
     /// Handles a heartbeat that names another summary than its owner's previous one.
     pub(crate) fn handle_update(&mut self, cx: &mut Context<'_>, update: SummaryUpdate) {
-        let grace = (update.unchanged_until + STOP_TIMEOUT).saturating_sub(cx.env.now).max(MIN_STOP_GRACE);
-        self.owners.get_or_insert_default(update.index).add_summary(update.summary, cx.env.now, cx.run_time + grace);
+        let deadline = StopDeadline::new(cx.env.now, update.unchanged_until);
+        self.owners.get_or_insert_default(update.index).add_summary(update.summary, cx.env.now, deadline);
         self.check_owner(cx, update.index);
+    }
+
+    /// Returns the time from which the table must be stale because it routes to an owner whose stop it lacks, or `NEVER`.
+    pub(crate) fn get_table_expiry(&self) -> Time {
+        self.expiries.first().map_or(NEVER, |(expires_at, _)| *expires_at)
+    }
+
+    /// Returns when [`Self::check_pending_owners`] has to mask an owner, however many are pending.
+    pub(crate) fn get_mask_deadline(&self) -> Time {
+        self.expiries.first().map_or(NEVER, |(expires_at, _)| *expires_at - MIN_MASK_LEAD)
     }
 
     /// Masks the owners whose stops are overdue, and unmasks those whose stops have arrived.
     pub(crate) fn check_pending_owners(&mut self, cx: &mut Context<'_>) {
-        let interval = MAX_CHECK_INTERVAL.min(CHECK_INTERVAL_PER_OWNER * self.pending_owners.len() as u32);
-        cx.env.timers.charge_run(Timer::Stops, cx.env.now, interval);
-        std::mem::take(&mut self.pending_owners).into_iter().for_each(|index| self.check_owner(cx, index));
+        if cx.env.timers.take_due(Timer::Stops, cx.env.now) {
+            let interval = MAX_CHECK_INTERVAL.min(CHECK_INTERVAL_PER_OWNER * self.pending_owners.len() as u32);
+            cx.env.timers.charge_run(Timer::Stops, cx.env.now, interval);
+            self.expiries.clear();
+            std::mem::take(&mut self.pending_owners).into_keys().for_each(|index| self.check_owner(cx, index));
+        }
+        let last_due = (cx.env.now + MIN_MASK_LEAD, OwnerIndex(u16::MAX));
+        for (_, index) in Vec::from_iter(self.expiries.range(..=last_due).copied()) {
+            self.check_owner(cx, index);
+        }
+    }
+
+    fn remove_pending_owner(&mut self, index: OwnerIndex) {
+        if let Some(expires_at) = self.pending_owners.remove(&index) {
+            self.expiries.remove(&(expires_at, index));
+        }
     }
 
     fn check_owner(&mut self, cx: &mut Context<'_>, index: OwnerIndex) {
-        let (stops, member) = (&mut self.owners[index], &cx.replicas[index]);
+        self.remove_pending_owner(index);
+        let (now, stops, member) = (cx.env.now, &mut self.owners[index], &cx.replicas[index]);
         let mut deadline = stops.remove_covered_summaries(&member.replica.history, member.answer_time);
-        if !member.is_alive() && deadline.take_if(|deadline| *deadline <= cx.run_time).is_some() {
+        if !member.is_alive() && deadline.take_if(|deadline| deadline.masks_at <= now).is_some() {
             // Its return needs a confirmation, which covers these stops.
             stops.clear_summaries();
         }
         let margin = if member.lacks_stop { UNMASK_MARGIN } else { Duration::ZERO };
-        if stops.take_overdue_orphans(cx.run_time + margin) && member.is_alive() {
-            cx.replicas.require_confirmation(cx.env, index, cx.env.now);
+        if stops.take_overdue_orphans(now + margin) && member.is_alive() {
+            cx.replicas.require_confirmation(cx.env, index, now);
         }
-        let remaining_time = deadline.map(|deadline| deadline.saturating_sub(cx.run_time + margin));
-        cx.replicas.set_stop_missing(cx.env, index, remaining_time == Some(Duration::ZERO));
-        if let Some(remaining_time) = remaining_time {
-            self.pending_owners.insert(index);
-            cx.env.timers.schedule(Timer::Stops, cx.env.now + remaining_time.max(CHECK_INTERVAL));
-        } else {
-            self.pending_owners.remove(&index);
+        let is_overdue = deadline.is_some_and(|deadline| deadline.masks_at <= now + margin);
+        cx.replicas.set_stop_missing(cx.env, index, is_overdue);
+        if let Some(deadline) = deadline {
+            self.pending_owners.insert(index, deadline.expires_at);
+            self.expiries.extend((!is_overdue).then_some((deadline.expires_at, index)));
+            cx.env.timers.schedule(Timer::Stops, now + CHECK_INTERVAL);
         }
     }
 }

@@ -7,10 +7,9 @@
 //! A process speaks only for itself: a summary of another boot than the routed one is never covered, and no summary
 //! cancels the stops of another process of that boot.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 
+use super::deadline::StopDeadline;
 use super::history::find_complete_end;
 use crate::identity::dots::Dot;
 use crate::identity::history::History;
@@ -26,7 +25,7 @@ pub(super) const MAX_LIVE_STOPS: usize = 4096;
 struct PendingSummary {
     /// `None` if only its tag has arrived. A later summary then has to be covered.
     summary: Option<Summary>,
-    deadline: Duration,
+    deadline: StopDeadline,
     arrived_at: Time,
 }
 
@@ -76,7 +75,7 @@ impl ReplicaStops {
         }
     }
 
-    pub(super) fn add_summary(&mut self, summary: Option<Summary>, arrived_at: Time, deadline: Duration) {
+    pub(super) fn add_summary(&mut self, summary: Option<Summary>, arrived_at: Time, deadline: StopDeadline) {
         match self.pending.get_mut(MAX_PENDING_SUMMARIES - 1) {
             Some(last) => (last.summary, last.arrived_at) = (summary, arrived_at),
             None => self.pending.push(PendingSummary { summary, deadline, arrived_at }),
@@ -89,14 +88,14 @@ impl ReplicaStops {
 
     /// Removes the summaries of earlier processes if one is due at `time`, and returns whether it was. Their stops may be
     /// lost, which only the owner's answer can tell.
-    pub(super) fn take_overdue_orphans(&mut self, time: Duration) -> bool {
-        self.orphaned.first().is_some_and(|orphan| orphan.deadline <= time)
+    pub(super) fn take_overdue_orphans(&mut self, time: Time) -> bool {
+        self.orphaned.first().is_some_and(|orphan| orphan.deadline.masks_at <= time)
             && !std::mem::take(&mut self.orphaned).is_empty()
     }
 
     /// Removes each summary that `replica` covers, the earlier ones of its process, and those of earlier processes that
     /// have arrived before the owner's `answer_time`. Returns the first deadline that remains.
-    pub(super) fn remove_covered_summaries(&mut self, replica: &History, answer_time: Time) -> Option<Duration> {
+    pub(super) fn remove_covered_summaries(&mut self, replica: &History, answer_time: Time) -> Option<StopDeadline> {
         let mut position = 0;
         while let Some(&PendingSummary { summary, .. }) = self.pending.get(position) {
             position += 1;

@@ -1,12 +1,15 @@
 use super::*;
 use crate::identity::dots::{DotRange, WriterId};
 use crate::identity::history::History;
-use crate::timers::Time;
 
 const WRITER: WriterId = WriterId(1);
 const OTHER_WRITER: WriterId = WriterId(2);
 
 const DEADLINE: Duration = millis(4000);
+
+fn create_deadline(masks_at: Time) -> StopDeadline {
+    StopDeadline { expires_at: masks_at + MIN_MASK_LEAD, masks_at }
+}
 
 /// Adds a writer that follows all of `history`, and its `dots`. The first is its record.
 fn add_writer(history: &mut History, dots: DotRange) {
@@ -69,11 +72,11 @@ impl Pair {
     }
 
     fn find_deadline(&mut self) -> Option<Duration> {
-        self.replica.remove_covered_summaries(&self.history, Time::ZERO)
+        self.replica.remove_covered_summaries(&self.history, Time::ZERO).map(|deadline| deadline.masks_at)
     }
 
     fn send_heartbeat(&mut self, deadline: Duration) -> Option<Duration> {
-        self.replica.add_summary(Some(self.create_summary()), Time::ZERO, deadline);
+        self.replica.add_summary(Some(self.create_summary()), Time::ZERO, create_deadline(deadline));
         self.find_deadline()
     }
 }
@@ -140,7 +143,7 @@ fn first_summary_of_a_process_needs_its_live_stops_and_the_inherited_ones() {
 #[test]
 fn unknown_summary_stays_pending_until_a_later_one_is_covered() {
     let mut pair = Pair::new();
-    pair.replica.add_summary(None, Time::ZERO, DEADLINE);
+    pair.replica.add_summary(None, Time::ZERO, create_deadline(DEADLINE));
     assert_eq!(pair.find_deadline(), Some(DEADLINE));
     assert_eq!(pair.send_heartbeat(2 * DEADLINE), None);
 }
@@ -153,7 +156,7 @@ fn reordered_heartbeat_does_not_restart_the_count() {
         pair.commit_live_stop(version);
         pair.deliver_live_stop(version);
         assert_eq!(pair.send_heartbeat(DEADLINE), None);
-        pair.replica.add_summary(Some(first_summary), Time::ZERO, DEADLINE);
+        pair.replica.add_summary(Some(first_summary), Time::ZERO, create_deadline(DEADLINE));
         assert_eq!(pair.find_deadline(), None);
     }
 }
@@ -226,7 +229,7 @@ fn heartbeats_of_another_boot_vouch_for_no_row() {
     pair.restart_owner(0);
     pair.process.boot = 7;
     assert_eq!(pair.send_heartbeat(DEADLINE), Some(DEADLINE));
-    pair.replica.add_summary(Some(original_summary), Time::ZERO, 2 * DEADLINE);
+    pair.replica.add_summary(Some(original_summary), Time::ZERO, create_deadline(2 * DEADLINE));
     assert_eq!(pair.find_deadline(), None);
     assert_eq!(pair.send_heartbeat(3 * DEADLINE), Some(3 * DEADLINE));
     pair.history.set_live_boot_id(7);

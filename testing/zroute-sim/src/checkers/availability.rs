@@ -1,6 +1,6 @@
 //! P4, as far as virtual time can show it: once a node's table is fresh, it stays fresh whatever arrives, until the
-//! process is stopped, paused for long or fenced. A fenced process must stop renewing its table, and exit. The latency
-//! of a lookup needs real processes and is not simulated.
+//! process is stopped, paused for long or fenced, or does not run at the deadline of a missing stop. A fenced process
+//! must stop renewing its table, and exit. The latency of a lookup needs real processes and is not simulated.
 
 use super::{CheckResult, Checker, Evidence, Promise};
 use crate::health::{ProcessState, STABILITY_WINDOW};
@@ -26,6 +26,9 @@ impl Checker for AvailabilityChecker {
                 if fenced_at.max(health.outage_end) <= evidence.now - STABILITY_WINDOW {
                     return Err(format!("n{host} has not exited {STABILITY_WINDOW:?} after it lost its name"));
                 }
+                continue;
+            }
+            if view.is_expiry_pending {
                 continue;
             }
             if view.is_ready && view.last_renewal_time > health.long_outage_end {

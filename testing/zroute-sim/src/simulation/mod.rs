@@ -260,7 +260,9 @@ impl Simulation {
                 if time > view.fresh_until {
                     view.first_renewal_time = time;
                 }
-                (view.last_renewal_time, view.fresh_until) = (time, time + FRESHNESS_DURATION);
+                (view.last_renewal_time, view.fresh_until) =
+                    (time, process.table_expiry.min(time + FRESHNESS_DURATION));
+                view.is_expiry_pending = (now..time + FRESHNESS_DURATION).contains(&view.fresh_until);
             }
         }
         let is_required = view.first_scan_time.is_zero() || has_purged || !acknowledged_writes.is_empty();

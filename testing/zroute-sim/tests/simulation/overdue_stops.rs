@@ -119,3 +119,44 @@ fn new_address_that_overtakes_a_slow_bulk_write_masks_no_owner() -> TestResult {
         Ok(())
     })
 }
+
+/// K1020.
+#[test]
+fn pauses_and_restarts_of_an_observer_do_not_extend_the_fresh_route_to_a_stopped_instance() -> TestResult {
+    const OBSERVER: HostIndex = OBSERVERS[2];
+    let restart = [Action::Stop(OBSERVER), Action::KeepTable(OBSERVER), Action::Start(OBSERVER, DiskState::Current)];
+    for (fault, recovery) in [(&[Action::Pause(OBSERVER)][..], Some(Action::Resume(OBSERVER))), (&restart, None)] {
+        run_over_slow_link(|simulation| {
+            commit_bulk_write(simulation, 1, State::Stopped)?;
+            simulation.run_for(seconds(3.5))?;
+            assert!(simulation.is_fresh(OBSERVER));
+            fault.iter().try_for_each(|action| simulation.apply_action(action.clone()))?;
+            simulation.run_for(seconds(1.5))?;
+            for step in 0..40 {
+                let is_routed = simulation.get_routed_keys(OBSERVER, OWNER).contains(&1);
+                assert!(!(is_routed && simulation.is_fresh(OBSERVER)), "a fresh route in step {step}");
+                recovery
+                    .iter()
+                    .filter(|_| step == 20)
+                    .try_for_each(|action| simulation.apply_action(action.clone()))?;
+                simulation.run_for(seconds(0.1))?;
+            }
+            simulation.start_instance(OWNER, BULK_KEY_END - 1).map(drop)
+        })?;
+    }
+    Ok(())
+}
+
+/// K1020: the mask precedes the table's expiry.
+#[test]
+fn missing_stop_never_makes_the_table_of_a_running_observer_stale() -> TestResult {
+    run_over_slow_link(|simulation| {
+        commit_bulk_write(simulation, 1, State::Stopped)?;
+        for _ in 0..700 {
+            simulation.run_for(seconds(0.01))?;
+            assert!(OBSERVERS.iter().all(|observer| simulation.is_fresh(*observer)));
+        }
+        assert_bulk_write_is_in_transit(simulation);
+        simulation.start_instance(OWNER, BULK_KEY_END - 1).map(drop)
+    })
+}
