@@ -8,7 +8,7 @@ Expected: each of 20 such writes gets 200.
 --control sends the same without TLS.
 """
 
-# case: open K1076
+# case: fixed K1076
 
 import contextlib
 import json

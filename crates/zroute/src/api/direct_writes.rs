@@ -22,6 +22,7 @@ use super::client_connection::ClientConnection;
 use super::direct_lookups::{MAX_HEADERS, affects_framing, write_head_end, write_status_line};
 use super::loopback_user::TcpClient;
 use super::parameters::Segment;
+use super::stop_order::ORDER_HEADER;
 use super::write_client::WriteClient;
 use super::writes::{self, WriteResponse};
 
@@ -98,7 +99,11 @@ impl DirectWrites<'_> {
                     if self.api.lookups.access.check_request(&request, self.socket_kind).is_ok() =>
                 {
                     input.drain(..length);
-                    let response = self.call_handler(endpoint, *request).await.into_response();
+                    let is_ordered = request.headers().contains_key(ORDER_HEADER);
+                    let mut response = self.call_handler(endpoint, *request).await.into_response();
+                    if is_ordered {
+                        self.api.stop_order.add_position(&mut response);
+                    }
                     self.api.lookups.metrics.count_response(response.status());
                     encode_response(response, &mut output).await?;
                     self.connection.write_all(&output).await?;

@@ -1,5 +1,6 @@
 //! Applies the permissions of the Unix API socket to the user at the other end of a loopback TCP connection.
 
+use std::cell::Cell;
 use std::ffi::CString;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -39,6 +40,11 @@ pub(super) struct TcpClient {
 impl TcpClient {
     pub(super) fn new(client_address: SocketAddr, server_address: SocketAddr) -> Self {
         Self { client_address, server_address, user_id: OnceLock::new() }
+    }
+
+    /// Returns false also if the socket is in another network namespace, or the kernel cannot tell.
+    pub(super) fn has_open_local_socket(&self) -> bool {
+        matches!(find_socket_owner(self.client_address, self.server_address), Ok(Some(_)))
     }
 
     /// Returns the user who has created the socket, or `None` if that was closed before the first call.
@@ -111,9 +117,13 @@ fn find_socket_owner(client: SocketAddr, server: SocketAddr) -> anyhow::Result<O
     let mut request_bytes = vec![0; request.buffer_len()];
     request.serialize(&mut request_bytes);
 
-    let socket = netlink_sys::Socket::new(NETLINK_SOCK_DIAG)?;
+    // After an error the socket may still hold a response, so it is not reused.
+    thread_local!(static SOCKET: Cell<Option<netlink_sys::Socket>> = const { Cell::new(None) });
+    let socket = SOCKET.take().map_or_else(|| netlink_sys::Socket::new(NETLINK_SOCK_DIAG), Ok)?;
     socket.send(&request_bytes, 0)?;
-    match NetlinkMessage::deserialize(&socket.recv_from_full()?.0)?.payload {
+    let (response_bytes, _) = socket.recv_from_full()?;
+    SOCKET.set(Some(socket));
+    match NetlinkMessage::deserialize(&response_bytes)?.payload {
         // The kernel reports a closed socket as root's with inode 0, and a listener on the port if the socket is gone.
         NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(response))
             if response.header.inode != 0 && response.header.socket_id.destination_port == server.port() =>

@@ -31,6 +31,7 @@ mod server;
 mod shared_addresses;
 mod status;
 mod stop_metadata;
+mod stop_order;
 mod stream;
 mod watch;
 mod write_client;
@@ -75,6 +76,7 @@ pub(crate) struct ApiState {
     wait_permits: Arc<Semaphore>,
     /// Locked from the check that a write's client is connected until the protocol has the write.
     submission_lock: Arc<Mutex<()>>,
+    stop_order: stop_order::StopOrder,
     /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
     revert_lock: RwLock<()>,
     follower_permits: Arc<Semaphore>,
@@ -100,6 +102,7 @@ impl ApiState {
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
             wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
             submission_lock: Arc::default(),
+            stop_order: Default::default(),
             revert_lock: RwLock::default(),
             follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),
             fetch_pacer: Default::default(),

@@ -4,7 +4,6 @@
 //! that was read stays in the kernel's queue.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -59,12 +58,6 @@ impl ResettingSocket {
         let consumed_length = input.len() - 1;
         recv(&self.stream, &mut input[..consumed_length], RecvFlags::empty())?;
         Ok(true)
-    }
-}
-
-impl AsFd for ResettingSocket {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.stream.as_fd()
     }
 }
 

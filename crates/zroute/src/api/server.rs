@@ -30,7 +30,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_rustls::TlsAcceptor;
 use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
@@ -38,9 +37,9 @@ use super::client_connection::{self, ClientConnection, create_disconnected_error
 use super::direct_writes::DirectWrites;
 use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
+use super::stop_order::ORDER_HEADER;
 use super::{ApiState, LookupState, direct_lookups, lookups};
 use crate::config::ApiListenAddress;
-use crate::follow::wire;
 use crate::socket_activation::{SocketName, SocketStore};
 
 /// For each listener, so that the clients of one cannot exclude those of another. Further connections wait in the
@@ -277,28 +276,27 @@ impl Connection {
 
     async fn serve_requests<S: Stream>(self, stream: S, mut unanswered: Vec<u8>) {
         // A connection that its client has reset has no peer address.
-        let Ok(tcp_client) = &stream.get_tcp_client() else { return };
-        let client = ClientConnection::new(stream, S::KIND, self.permit.semaphore().clone());
+        let Ok(tcp_client) = &stream.get_tcp_client().map(|client| client.map(Arc::new)) else { return };
+        let mut client = ClientConnection::new(stream, tcp_client.clone(), self.permit.semaphore().clone());
+        let tcp_client = tcp_client.as_deref();
         let Service { lookups, router, api } = &self.service;
         if let Some(api) = api {
-            let writes =
-                DirectWrites { api, connection: client.clone(), socket_kind: S::KIND, tcp_client: tcp_client.as_ref() };
+            let writes = DirectWrites { api, connection: client.clone(), socket_kind: S::KIND, tcp_client };
             let Ok(rest) = Box::pin(writes.serve_writes(unanswered, IDLE_TIMEOUT)).await else { return };
             unanswered = rest;
         }
         let (router, access, needs_linger) =
             (&TowerToHyperService::new(router.clone()), &lookups.access, &AtomicBool::new(true));
-        let (client, listener_token) = (&client, &self.listener_token);
-        let tls_config = unanswered.starts_with(&[TLS_HANDSHAKE_RECORD]).then(|| access.get_tls_config()).flatten();
-        let mut stream: Box<dyn wire::Stream> =
-            Box::new(tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone()));
-        if let Some(config) = tls_config {
-            client.mark_tls();
-            let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, TlsAcceptor::from(config).accept(stream));
-            let Ok(Ok(tls_stream)) = handshake.await else { return };
-            stream = Box::new(tls_stream);
+        if let Some(config) = unanswered.starts_with(&[TLS_HANDSHAKE_RECORD]).then(|| access.get_tls_config()).flatten()
+        {
+            let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, client.accept_tls(config, &unanswered));
+            let Ok(Ok(tls_client)) = Box::pin(handshake).await else { return };
+            (client, unanswered) = (tls_client, Vec::new());
         }
+        let (client, listener_token) = (&client, &self.listener_token);
+        let stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
+            let is_ordered = request.headers().contains_key(ORDER_HEADER);
             let response = match access.check_request(&request, S::KIND) {
                 Ok(()) => lookups::try_fast_lookup(lookups, &request),
                 Err(error) => Some(error.into_response()),
@@ -314,8 +312,7 @@ impl Connection {
                     request.extensions_mut().insert(S::KIND);
                     let respond = async move {
                         if let Some(api) = api
-                            && let Err(error) =
-                                access.check_user(&api.agent, request.method(), tcp_client.as_ref()).await
+                            && let Err(error) = access.check_user(&api.agent, request.method(), tcp_client).await
                         {
                             return Ok(error.into_response());
                         }
@@ -338,7 +335,13 @@ impl Connection {
                     respond.right_future()
                 }
             };
-            future.inspect_ok(|response| lookups.metrics.count_response(response.status()))
+            future.map_ok(move |mut response| {
+                lookups.metrics.count_response(response.status());
+                if let Some(api) = api.as_ref().filter(|_| is_ordered) {
+                    api.stop_order.add_position(&mut response);
+                }
+                response
+            })
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())

@@ -1,4 +1,7 @@
-//! The client of a write: its connection, its actor and `force`.
+//! The client of a write: its connection, its order, its actor and `force`.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
@@ -11,6 +14,7 @@ use zroute_proto::{Actor, WriteOptions};
 use super::client_connection::ClientConnection;
 use super::error::{ApiError, ApiResult, quote_value};
 use super::parameters::Query;
+use super::stop_order::parse_position;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -28,9 +32,20 @@ pub(super) struct WriteHeaders {
     actor: Option<String>,
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code, reason = "it only declares the header in the OpenAPI document")]
+pub(super) struct OrderHeader {
+    /// 0, or this header of an earlier response. The write gets 409 if it may undo a stop that came after that response.
+    #[param(rename = "Zroute-Order")]
+    order: Option<String>,
+}
+
 #[derive(Clone)]
 pub(super) struct WriteClient {
     pub(super) connection: ClientConnection,
+    /// The header `Zroute-Order`.
+    pub(super) position: Option<Arc<AtomicU64>>,
     pub(super) options: WriteOptions,
 }
 
@@ -38,7 +53,13 @@ impl WriteClient {
     pub(super) fn new(connection: ClientConnection, headers: &HeaderMap, is_forced: bool) -> ApiResult<Self> {
         let value = headers.get(ACTOR_HEADER).filter(|value| !value.is_empty());
         let actor = value.map(|value| parse_actor("header Zroute-Actor", value.as_bytes())).transpose()?;
-        Ok(Self { connection, options: WriteOptions { actor, is_forced, expected_state: None } })
+        let options = WriteOptions { actor, is_forced, expected_state: None };
+        Ok(Self::for_drain(connection, headers)?.with_options(options))
+    }
+
+    /// A drain has no options.
+    pub(super) fn for_drain(connection: ClientConnection, headers: &HeaderMap) -> ApiResult<Self> {
+        Ok(Self { position: parse_position(headers)?.map(|position| Arc::new(position.into())), ..connection.into() })
     }
 
     pub(super) fn with_options(self, options: WriteOptions) -> Self {
@@ -48,7 +69,7 @@ impl WriteClient {
 
 impl From<ClientConnection> for WriteClient {
     fn from(connection: ClientConnection) -> Self {
-        Self { connection, options: WriteOptions::default() }
+        Self { connection, position: None, options: WriteOptions::default() }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures_util::future::join;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -21,7 +21,7 @@ use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
 use super::stop_metadata::{has_stop_metadata, restore_stored_metadata};
-use super::write_client::{WriteClient, WriteHeaders, WriteParameters};
+use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters};
 use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped, WRITE_REJECTION_REASONS};
 
 /// Writes that the protocol holds, including those whose client has disconnected.
@@ -36,7 +36,7 @@ const LOCAL_SOURCE: &str = "local";
 pub(super) type WriteResponse = ApiResult<Json<WriteResult>>;
 
 /// Commits all of the changes or none.
-#[utoipa::path(post, path = "/v1/transactions", tag = "writes", params(WriteParameters, WriteHeaders), request_body = Transaction,
+#[utoipa::path(post, path = "/v1/transactions", tag = "writes", params(WriteParameters, WriteHeaders, OrderHeader), request_body = Transaction,
     responses((status = 200, description = "The changes are durable", body = WriteResult)))]
 pub(super) async fn commit_transaction(
     State(api): State<Arc<ApiState>>,
@@ -47,7 +47,7 @@ pub(super) async fn commit_transaction(
 }
 
 /// Creates or replaces one row. The body may omit `id`.
-#[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders), request_body = Row,
+#[utoipa::path(put, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders, OrderHeader), request_body = Row,
     responses((status = 200, description = "The row is durable", body = WriteResult)))]
 pub(super) async fn put_instance(
     State(api): State<Arc<ApiState>>,
@@ -62,7 +62,7 @@ pub(super) async fn put_instance(
 }
 
 /// Makes this node's rows equal to the list, in one transaction.
-#[utoipa::path(put, path = "/v1/instances", tag = "writes", params(WriteParameters, WriteHeaders), request_body = InstanceList,
+#[utoipa::path(put, path = "/v1/instances", tag = "writes", params(WriteParameters, WriteHeaders, OrderHeader), request_body = InstanceList,
     responses((status = 200, description = "The rows are durable", body = WriteResult)))]
 pub(super) async fn replace_instances(
     State(api): State<Arc<ApiState>>,
@@ -73,14 +73,14 @@ pub(super) async fn replace_instances(
 }
 
 /// Sets the state of existing rows to `stopped` and keeps their other fields, in one transaction.
-#[utoipa::path(post, path = "/v1/stop", tag = "writes", params(WriteParameters, WriteHeaders), request_body = IdList,
+#[utoipa::path(post, path = "/v1/stop", tag = "writes", params(WriteParameters, WriteHeaders, OrderHeader), request_body = IdList,
     responses((status = 200, description = "The stops are durable", body = WriteResult)))]
 pub(super) async fn stop_instances(State(api): State<Arc<ApiState>>, client: WriteClient, body: Body) -> WriteResponse {
     write_body(api, &client, body, Write::Stop, |bytes, node| parse_body(bytes, Form::IdList, node)).await
 }
 
 /// Deletes one row if it exists.
-#[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders),
+#[utoipa::path(delete, path = "/v1/instances/{id}", tag = "writes", params(("id" = String, Path), WriteParameters, WriteHeaders, OrderHeader),
     responses((status = 200, description = "The delete is durable", body = WriteResult)))]
 pub(super) async fn delete_instance(
     State(api): State<Arc<ApiState>>,
@@ -94,23 +94,25 @@ pub(super) async fn delete_instance(
 }
 
 /// Makes this node's instances unroutable in the whole fleet. It changes no row and survives restarts.
-#[utoipa::path(put, path = "/v1/drain", tag = "writes",
+#[utoipa::path(put, path = "/v1/drain", tag = "writes", params(OrderHeader),
     responses((status = 200, description = "The drain is durable", body = WriteResult)))]
 pub(super) async fn drain_node(
     State(api): State<Arc<ApiState>>,
     Extension(connection): Extension<ClientConnection>,
+    headers: HeaderMap,
 ) -> WriteResponse {
-    submit_write(&api, &connection.into(), Write::Drain(true), None).await
+    submit_write(&api, &WriteClient::for_drain(connection, &headers)?, Write::Drain(true), None).await
 }
 
 /// Makes this node's instances routable again.
-#[utoipa::path(delete, path = "/v1/drain", tag = "writes",
+#[utoipa::path(delete, path = "/v1/drain", tag = "writes", params(OrderHeader),
     responses((status = 200, description = "The end of the drain is durable", body = WriteResult)))]
 pub(super) async fn undrain_node(
     State(api): State<Arc<ApiState>>,
     Extension(connection): Extension<ClientConnection>,
+    headers: HeaderMap,
 ) -> WriteResponse {
-    submit_write(&api, &connection.into(), Write::Drain(false), None).await
+    submit_write(&api, &WriteClient::for_drain(connection, &headers)?, Write::Drain(false), None).await
 }
 
 async fn write_body(
@@ -180,7 +182,7 @@ pub(super) fn acquire_write_permit(api: &ApiState) -> ApiResult<OwnedSemaphorePe
 
 pub(super) async fn submit_write(
     api: &ApiState,
-    WriteClient { connection: client, options }: &WriteClient,
+    WriteClient { connection: client, position, options }: &WriteClient,
     write: Write,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> WriteResponse {
@@ -196,6 +198,7 @@ pub(super) async fn submit_write(
         drop(api.revert_lock.read().await);
     }
     let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
+    api.stop_order.admit_write(&write, position.as_deref())?;
     let request = WriteRequest { write, options: *options };
     agent.protocol.queue_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
     drop(submission_guard);

@@ -1,4 +1,4 @@
-//! Writes whose client has closed its connection, or only its sending side.
+//! Writes whose client has given up, or has closed only its sending side.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -110,4 +110,47 @@ async fn write_that_waits_for_the_disk_releases_a_closed_connection_and_answers_
     let mut text = String::new();
     half_closed.read_to_string(&mut text).unwrap();
     assert!(text.starts_with("HTTP/1.1 200 OK"), "{text}");
+}
+
+/// Returns the status and the response's `Zroute-Order`.
+async fn send_ordered(agent: &TestAgent, (method, path, body): (&str, &str, &str), position: &str) -> (u16, String) {
+    let request = agent.build_request(method, path).header("zroute-order", position).body(body.to_owned());
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.headers()["zroute-order"].to_str().unwrap().to_owned())
+}
+
+/// K57.
+#[tokio::test]
+async fn write_with_an_order_undoes_no_later_stop_and_a_stop_is_never_refused() {
+    const ROW: &str = r#"{"id": "a", "app": "web", "address": "10.0.0.1:80", "state": "running"}"#;
+    let mut agent = TestAgent::start_single().await;
+    let (stopped_row, list) = (ROW.replace("running", "stopped"), format!(r#"{{"instances": [{ROW}]}}"#));
+    let (start, delete) = (("PUT", "/v1/instances/a", ROW), ("DELETE", "/v1/instances/a", ""));
+    let (status, mut position) = send_ordered(&agent, start, "0").await;
+    assert_eq!((status, send_ordered(&agent, start, "x").await.0), (409, 400));
+    for (write, stop) in [
+        (start, delete),
+        (start, ("PUT", "/v1/instances/A?force=true", &*stopped_row)),
+        (start, ("POST", "/v1/stop", r#"{"ids": ["a"]}"#)),
+        (start, ("PUT", "/v1/instances", r#"{"instances": []}"#)),
+        (("PUT", "/v1/instances", &*list), delete),
+        (("DELETE", "/v1/drain", ""), ("PUT", "/v1/drain", "")),
+    ] {
+        // The repeated stop changes no row.
+        for stop_position in ["0", "1"] {
+            assert_eq!(send_ordered(&agent, stop, stop_position).await.0, 200, "{stop:?}");
+            let status;
+            (status, position) = send_ordered(&agent, write, &position).await;
+            assert_eq!((status, agent.get_route_ids("web").await), (409, vec![]), "{write:?} after {stop:?}");
+        }
+        agent.client.delete_instance("other").await.unwrap();
+        let status;
+        (status, position) = send_ordered(&agent, write, &position).await;
+        assert_eq!((status, agent.get_route_ids("web").await), (200, vec!["a".to_owned()]), "{write:?}");
+    }
+
+    agent.client.delete_instance("a").await.unwrap();
+    agent = agent.restart(Signal::KILL).await;
+    let (status, position) = send_ordered(&agent, start, &position).await;
+    assert_eq!((status, send_ordered(&agent, start, &position).await.0), (409, 200));
 }
