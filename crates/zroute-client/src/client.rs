@@ -8,6 +8,7 @@ use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::tls::TlsPool;
 use crate::{
     ApiAddress, Apps, Change, Error, ErrorBody, Explanation, HistoryFilter, HistoryLine, HostApp, Instance,
     InstanceFilter, JsonLines, Member, Members, Propagation, Quarantine, Region, Regions, Revert, RevertResult,
@@ -17,10 +18,10 @@ use crate::{
 /// The header that names a writer in the history.
 pub const ACTOR_HEADER: &str = "zroute-actor";
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the agent's idle timeout, so that no request is sent on a connection that the agent is closing.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A pool of connections to one agent. Clones share the pool. It needs a tokio runtime.
 #[derive(Clone)]
@@ -31,22 +32,27 @@ pub struct Client {
     timeout: Duration,
     actor: Option<String>,
     is_forced: bool,
+    allows_plain_text: bool,
     http: reqwest::Client,
+    tls_pool: Option<TlsPool>,
 }
 
 impl Client {
     /// Creates a client that sends `token`, if given, as a bearer token. It connects on the first request.
+    ///
+    /// An `https://` address needs [`Self::with_tls`]. A token for another host needs that or [`Self::with_plain_text`].
     pub fn new(address: &ApiAddress, token: Option<&str>) -> Result<Self, Error> {
         let builder = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT);
-        let (builder, authority) = match address {
-            ApiAddress::Tcp(authority) => (builder, authority.as_str()),
-            ApiAddress::Unix(path) => (builder.unix_socket(path.as_path()), "localhost"),
+        let (builder, scheme, authority) = match address {
+            ApiAddress::Tcp(authority) => (builder, "http", authority.as_str()),
+            ApiAddress::Tls(authority) => (builder, "https", authority.as_str()),
+            ApiAddress::Unix(path) => (builder.unix_socket(path.as_path()), "http", "localhost"),
         };
-        let base_url = Url::parse(&format!("http://{authority}"))
+        let base_url = Url::parse(&format!("{scheme}://{authority}"))
             .map_err(|error| Error::Connect { address: address.clone(), cause: error.to_string() })?;
         let http = builder.build().map_err(|error| Error::from_transport(address, &error))?;
         Ok(Self {
@@ -56,8 +62,22 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             actor: None,
             is_forced: false,
+            allows_plain_text: false,
             http,
+            tls_pool: None,
         })
+    }
+
+    /// Sets which certificates to trust for an `https://` address. The agent speaks TLS 1.3.
+    #[must_use]
+    pub fn with_tls(self, config: rustls::ClientConfig) -> Self {
+        Self { tls_pool: Some(TlsPool::new(config)), ..self }
+    }
+
+    /// Lets the token travel to another host without TLS, where anyone on the path can read it.
+    #[must_use]
+    pub fn with_plain_text(self, allows_plain_text: bool) -> Self {
+        Self { allows_plain_text, ..self }
     }
 
     /// Sets the time limit of a request, 60 s by default. For a stream it applies until the response starts.
@@ -326,19 +346,34 @@ impl Client {
     }
 
     async fn read_body(&self, response: Response) -> Result<Bytes, Error> {
-        self.run_with_timeout(response.bytes()).await
+        self.run_with_timeout(async {
+            response.bytes().await.map_err(|error| Error::from_transport(&self.address, &error))
+        })
+        .await
     }
 
-    async fn run_with_timeout<T>(&self, operation: impl Future<Output = reqwest::Result<T>>) -> Result<T, Error> {
+    async fn run_with_timeout<T>(&self, operation: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         let Ok(result) = tokio::time::timeout(self.timeout, operation).await else {
             let cause = format!("no response within {:?}", self.timeout);
             return Err(Error::Transport { address: self.address.clone(), cause });
         };
-        result.map_err(|error| Error::from_transport(&self.address, &error))
+        result
+    }
+
+    async fn transmit_request(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let refuse = |cause: &str| Err(Error::Connect { address: self.address.clone(), cause: cause.to_owned() });
+        match (&self.address, &self.tls_pool) {
+            (ApiAddress::Tls(_), Some(pool)) => Box::pin(pool.send_request(&self.address, request)).await,
+            (ApiAddress::Tls(_), None) => refuse("an https:// address needs Client::with_tls"),
+            (address, _) if self.token.is_some() && !self.allows_plain_text && address.is_remote_plain_text() => {
+                refuse("the token would cross the network in plain text: use https://, or Client::with_plain_text")
+            }
+            (address, _) => request.send().await.map_err(|error| Error::from_transport(address, &error)),
+        }
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let response = self.run_with_timeout(request.send()).await?;
+        let response = self.run_with_timeout(self.transmit_request(request)).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);

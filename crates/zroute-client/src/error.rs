@@ -85,12 +85,16 @@ impl Error {
     }
 
     pub(crate) fn from_transport(address: &ApiAddress, error: &reqwest::Error) -> Self {
-        let mut root_cause: &dyn std::error::Error = error;
+        Self::from_cause(address, error, error.is_connect())
+    }
+
+    pub(crate) fn from_cause(address: &ApiAddress, error: &dyn std::error::Error, is_connect: bool) -> Self {
+        let mut root_cause = error;
         while let Some(source) = root_cause.source() {
             root_cause = source;
         }
         let (address, cause) = (address.clone(), root_cause.to_string());
-        if error.is_connect() { Self::Connect { address, cause } } else { Self::Transport { address, cause } }
+        if is_connect { Self::Connect { address, cause } } else { Self::Transport { address, cause } }
     }
 
     pub(crate) fn from_decode(address: &ApiAddress, cause: impl ToString) -> Self {

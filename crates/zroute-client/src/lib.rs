@@ -25,6 +25,7 @@ mod json_lines;
 mod propagation;
 mod rows;
 mod selection;
+mod tls;
 mod watch;
 
 pub use address::{ApiAddress, DEFAULT_API_ADDRESS};

@@ -9,7 +9,8 @@ Expected: the relay sees no token, because the client uses TLS or refuses to con
 --control gives the follower upstream-ca-file.
 """
 
-# case: open K1017
+# case: fixed K1017
+# case: fixed K1017 -- --cli
 
 import json
 import socket

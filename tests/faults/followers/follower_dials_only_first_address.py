@@ -8,7 +8,8 @@ Expected: within 30 s the follower is fresh, and its DNS no longer has an instan
 --control passes the two addresses as two upstreams.
 """
 
-# case: open K1046
+# case: fixed K1046
+# case: fixed K1046 -- --dual-stack
 
 import subprocess
 import sys

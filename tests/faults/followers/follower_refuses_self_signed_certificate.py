@@ -8,7 +8,7 @@ Got: it never becomes ready, and reports `Other(OtherError(CaUsedAsEndEntity))`.
 --control adds `basicConstraints=critical,CA:FALSE`.
 """
 
-# case: open K1078
+# case: fixed K1078
 
 import http.client
 import ssl

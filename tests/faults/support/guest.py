@@ -59,7 +59,7 @@ echo 4194304 | tee /proc/sys/net/core/rmem_max > /proc/sys/net/core/wmem_max
 ip link set lo up; ip link set eth0 up; ip address add {self.ip}/16 dev eth0
 zroute agent --node {self.name} --region {self.region} --data-dir /tmp/data --table-path /tmp/table \\
     --key-file /cluster.key --api-token-file /api.token --api-addr {self.ip}:7400 --gossip-addr {self.gossip_address} \\
-    {" ".join(f"--join {seed.gossip_address}" for seed in seeds)}
+    --allow-plain-text {" ".join(f"--join {seed.gossip_address}" for seed in seeds)}
 """
         )
         (root / "init").chmod(0o755)

@@ -17,18 +17,23 @@ use crate::config::{TokenScope, Tokens};
 /// The type of socket on which a request arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SocketKind {
+    /// With TLS, or from this host.
     Tcp,
+    /// Without TLS, from another host.
+    RemotePlainText,
     Unix,
 }
 
 pub(crate) struct AccessPolicy {
     tokens: RwLock<Tokens>,
     tls_config: RwLock<Option<Arc<ServerConfig>>>,
+    /// Whether clients on other hosts are served without TLS.
+    allows_plain_text: bool,
 }
 
 impl AccessPolicy {
-    pub(crate) fn new(tokens: Tokens, tls_config: Option<Arc<ServerConfig>>) -> Self {
-        Self { tokens: RwLock::new(tokens), tls_config: RwLock::new(tls_config) }
+    pub(crate) fn new(tokens: Tokens, tls_config: Option<Arc<ServerConfig>>, allows_plain_text: bool) -> Self {
+        Self { tokens: RwLock::new(tokens), tls_config: RwLock::new(tls_config), allows_plain_text }
     }
 
     pub(super) fn get_tls_config(&self) -> Option<Arc<ServerConfig>> {
@@ -66,11 +71,16 @@ impl AccessPolicy {
     }
 
     pub(super) fn check_request<B>(&self, request: &Request<B>, socket_kind: SocketKind) -> ApiResult<()> {
+        if socket_kind == SocketKind::RemotePlainText && !self.allows_plain_text {
+            return Err(create_forbidden_error(
+                "a request from another host needs TLS, unless the agent has allow-plain-text; replace any token that it carried",
+            ));
+        }
         let (headers, path) = (request.headers(), request.uri().path());
         let tokens = self.tokens.read().unwrap_or_else(PoisonError::into_inner);
         // After DNS rebinding a page is same-origin, and only its host name reveals it. Such a page has no token and
         // cannot reach a Unix socket, so in those cases any name may lead to the agent.
-        let checks_host = socket_kind == SocketKind::Tcp && tokens.is_empty();
+        let checks_host = socket_kind != SocketKind::Unix && tokens.is_empty();
         let host = headers.get(HOST).map(|host| host.to_str().unwrap_or("?"));
         if let Some(host) = host.filter(|host| checks_host && !is_address_or_localhost(host)) {
             let host = quote_value(host);
@@ -99,7 +109,7 @@ fn authenticate_request(tokens: &Tokens, headers: &HeaderMap, socket_kind: Socke
         return Ok(scope);
     }
     let requires_token = match socket_kind {
-        SocketKind::Tcp => !tokens.is_empty(),
+        SocketKind::Tcp | SocketKind::RemotePlainText => !tokens.is_empty(),
         SocketKind::Unix => tokens.contains_key(&TokenScope::Write),
     };
     let message = match actual {

@@ -42,6 +42,10 @@ impl TcpClient {
         Self { client_address, server_address, user_id: OnceLock::new() }
     }
 
+    pub(super) fn is_on_this_host(&self) -> bool {
+        self.client_address.ip().to_canonical().is_loopback() || self.client_address.ip() == self.server_address.ip()
+    }
+
     /// Returns false also if the socket is in another network namespace, or the kernel cannot tell.
     pub(super) fn has_open_local_socket(&self) -> bool {
         matches!(find_socket_owner(self.client_address, self.server_address), Ok(Some(_)))

@@ -179,8 +179,6 @@ fn remove_stale_socket(path: &Path) -> io::Result<()> {
 
 /// A socket that can move between runtimes.
 trait Stream: client_connection::Socket + Sized {
-    const KIND: SocketKind;
-
     /// Returns `None` for a Unix socket.
     fn get_tcp_client(&self) -> io::Result<Option<TcpClient>> {
         Ok(None)
@@ -193,8 +191,6 @@ trait Stream: client_connection::Socket + Sized {
 }
 
 impl Stream for TcpStream {
-    const KIND: SocketKind = SocketKind::Tcp;
-
     fn get_tcp_client(&self) -> io::Result<Option<TcpClient>> {
         Ok(Some(TcpClient::new(self.peer_addr()?, self.local_addr()?)))
     }
@@ -210,8 +206,6 @@ impl Stream for TcpStream {
 }
 
 impl Stream for UnixStream {
-    const KIND: SocketKind = SocketKind::Unix;
-
     fn deregister_socket(self) -> io::Result<OwnedFd> {
         self.into_std().map(OwnedFd::from)
     }
@@ -222,14 +216,21 @@ impl Stream for UnixStream {
 }
 
 impl Stream for ResettingSocket {
-    const KIND: SocketKind = SocketKind::Unix;
-
     fn deregister_socket(self) -> io::Result<OwnedFd> {
         self.stream.deregister_socket()
     }
 
     fn register_socket(socket: OwnedFd) -> io::Result<Self> {
         UnixStream::register_socket(socket).map(Self::new)
+    }
+}
+
+/// Returns the kind of a connection before any TLS handshake.
+fn get_socket_kind(tcp_client: Option<&TcpClient>) -> SocketKind {
+    match tcp_client {
+        None => SocketKind::Unix,
+        Some(client) if client.is_on_this_host() => SocketKind::Tcp,
+        Some(_) => SocketKind::RemotePlainText,
     }
 }
 
@@ -256,8 +257,10 @@ impl Connection {
     }
 
     async fn serve<S: Stream>(self, mut stream: S) {
+        let Ok(tcp_client) = stream.get_tcp_client() else { return };
+        let socket_kind = get_socket_kind(tcp_client.as_ref());
         let Ok(Some(unanswered)) =
-            direct_lookups::serve_lookups(&self.service.lookups, &mut stream, S::KIND, IDLE_TIMEOUT).await
+            direct_lookups::serve_lookups(&self.service.lookups, &mut stream, socket_kind, IDLE_TIMEOUT).await
         else {
             return;
         };
@@ -279,9 +282,10 @@ impl Connection {
         let Ok(tcp_client) = &stream.get_tcp_client().map(|client| client.map(Arc::new)) else { return };
         let mut client = ClientConnection::new(stream, tcp_client.clone(), self.permit.semaphore().clone());
         let tcp_client = tcp_client.as_deref();
+        let mut socket_kind = get_socket_kind(tcp_client);
         let Service { lookups, router, api } = &self.service;
         if let Some(api) = api {
-            let writes = DirectWrites { api, connection: client.clone(), socket_kind: S::KIND, tcp_client };
+            let writes = DirectWrites { api, connection: client.clone(), socket_kind, tcp_client };
             let Ok(rest) = Box::pin(writes.serve_writes(unanswered, IDLE_TIMEOUT)).await else { return };
             unanswered = rest;
         }
@@ -292,12 +296,15 @@ impl Connection {
             let handshake = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, client.accept_tls(config, &unanswered));
             let Ok(Ok(tls_client)) = Box::pin(handshake).await else { return };
             (client, unanswered) = (tls_client, Vec::new());
+            if socket_kind == SocketKind::RemotePlainText {
+                socket_kind = SocketKind::Tcp;
+            }
         }
         let (client, listener_token) = (&client, &self.listener_token);
         let stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
             let is_ordered = request.headers().contains_key(ORDER_HEADER);
-            let response = match access.check_request(&request, S::KIND) {
+            let response = match access.check_request(&request, socket_kind) {
                 Ok(()) => lookups::try_fast_lookup(lookups, &request),
                 Err(error) => Some(error.into_response()),
             };
@@ -309,7 +316,7 @@ impl Connection {
                         client.enable_reset_on_close();
                     }
                     request.extensions_mut().insert(client.clone());
-                    request.extensions_mut().insert(S::KIND);
+                    request.extensions_mut().insert(socket_kind);
                     let respond = async move {
                         if let Some(api) = api
                             && let Err(error) = access.check_user(&api.agent, request.method(), tcp_client).await

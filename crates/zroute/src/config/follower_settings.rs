@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use clap::Args;
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Args};
 use tracing::level_filters::LevelFilter;
-use zroute_client::DEFAULT_API_ADDRESS;
+use zroute_client::{ApiAddress, DEFAULT_API_ADDRESS};
 use zroute_proto::parse_label;
 use zroute_transport::DEFAULT_CLUSTER;
 
@@ -27,6 +28,11 @@ pub struct FollowerSettings {
     /// Use TLS, and trust the PEM certificates in this file; read for each connection
     #[arg(long, value_name = "FILE")]
     pub(crate) upstream_ca_file: Option<PathBuf>,
+
+    /// Use upstreams, and serve lookups, on other hosts without TLS; anyone on the path can then read the tokens
+    #[arg(long, value_name = "BOOL", action = ArgAction::Set, num_args = 0..=1, require_equals = true)]
+    #[arg(default_value = "false", default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    pub(crate) allow_plain_text: bool,
 
     /// The cluster's name; upstreams of another name are refused
     #[arg(long, value_name = "NAME", default_value = DEFAULT_CLUSTER, value_parser = parse_label)]
@@ -70,6 +76,12 @@ impl FollowerSettings {
         Vec::from_iter(self.api_read_token_file.clone().map(|path| (TokenScope::Read, path)))
     }
 
+    /// Returns an upstream on another host, if there is no TLS.
+    pub(crate) fn find_plain_text_upstream(&self) -> Option<&String> {
+        let is_remote = |address: &&String| ApiAddress::Tcp((*address).clone()).is_remote_plain_text();
+        self.upstream.iter().find(is_remote).filter(|_| self.upstream_ca_file.is_none())
+    }
+
     pub(crate) fn get_listen_addresses(&self) -> ListenAddresses<'_> {
         ListenAddresses { api_addr: &self.api_addr, dns_addr: self.dns_addr, xds_addr: self.xds_addr }
     }
@@ -79,10 +91,21 @@ impl CommandSettings for FollowerSettings {
     const COMMAND_NAME: &str = "follow";
 
     fn validate(&self) -> anyhow::Result<()> {
+        if let Some(address) = self.find_plain_text_upstream() {
+            anyhow::ensure!(
+                self.allow_plain_text,
+                "upstream {address} is not a loopback address, so its token needs TLS: set upstream-ca-file, or \
+                 allow-plain-text on a trusted network"
+            );
+        }
         let Some(address) = self.get_listen_addresses().find_public_api_address() else { return Ok(()) };
         anyhow::ensure!(
             self.api_read_token_file.is_some(),
             "api-addr {address} is not a loopback address, so it needs a bearer token: set api-read-token-file"
+        );
+        anyhow::ensure!(
+            self.allow_plain_text,
+            "api-addr {address} is not a loopback address, and a follower serves no TLS: set allow-plain-text on a trusted network"
         );
         Ok(())
     }

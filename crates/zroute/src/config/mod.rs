@@ -1,5 +1,6 @@
 //! The agent's settings: flags, `ZROUTE_*` environment variables and a TOML file, in that order of precedence.
 
+mod certificate_verifier;
 mod file;
 mod follower_settings;
 mod secrets;

@@ -78,6 +78,11 @@ pub struct Settings {
     #[arg(long, value_name = "FILE")]
     pub(crate) api_tls_file: Option<PathBuf>,
 
+    /// Serve API clients on other hosts without TLS; anyone on the path can then read their tokens
+    #[arg(long, value_name = "BOOL", action = ArgAction::Set, num_args = 0..=1, require_equals = true)]
+    #[arg(default_value = "false", default_missing_value = "true", value_parser = BoolishValueParser::new())]
+    pub(crate) allow_plain_text: bool,
+
     /// Threads for HTTP lookups, and again for other requests; allow one per 30,000 lookups/s
     #[arg(long, value_name = "COUNT", default_value = "2", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub(crate) api_threads: u16,
@@ -210,6 +215,11 @@ impl CommandSettings for Settings {
                 "api-addr {address} is not a loopback address, so it needs a bearer token: set api-token-file, or \
                  api-read-token-file for reads only"
             );
+            ensure!(
+                self.api_tls_file.is_some() || self.allow_plain_text,
+                "api-addr {address} is not a loopback address, so its tokens need TLS: set api-tls-file, or \
+                 allow-plain-text on a trusted network"
+            );
         }
         Ok(())
     }
@@ -242,6 +252,7 @@ pub(super) fn parse_seed(text: &str) -> Result<String, &'static str> {
 pub(super) fn parse_api_address(text: &str) -> Result<ApiListenAddress, String> {
     match text.parse()? {
         ApiAddress::Unix(path) => Ok(ApiListenAddress::Unix(path)),
+        ApiAddress::Tls(_) => Err("expected IP:PORT or unix:PATH; api-tls-file enables TLS".to_owned()),
         ApiAddress::Tcp(authority) => {
             let authority = authority.to_ascii_lowercase().replace("localhost:", "127.0.0.1:");
             Ok(ApiListenAddress::Tcp(parse_socket_address(&authority)?))

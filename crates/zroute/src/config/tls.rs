@@ -1,4 +1,4 @@
-//! The PEM files of TLS between an agent's API and its followers.
+//! The PEM files of TLS between an agent's API and its clients.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,8 +8,9 @@ use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 
+use super::certificate_verifier::CertificateVerifier;
 use super::file::read_text_file;
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; the alternative provider is far larger")]
@@ -35,13 +36,12 @@ pub(crate) fn read_server_tls_config(path: &Path) -> anyhow::Result<Arc<ServerCo
     read_text_file(path).and_then(create_config).with_context(|| format!("api-tls-file {path:?}"))
 }
 
-/// Reads the certificates that a follower trusts.
-pub(crate) fn read_client_tls_config(path: &Path) -> anyhow::Result<ClientConfig> {
+/// Reads the certificates that a follower or a command trusts.
+pub(crate) fn read_client_tls_config(setting_name: &str, path: &Path) -> anyhow::Result<ClientConfig> {
     let create_config = |text: String| {
-        let mut roots = RootCertStore::empty();
-        parse_certificates(&text)?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+        let verifier = CertificateVerifier::new(parse_certificates(&text)?, create_provider())?;
         let builder = ClientConfig::builder_with_provider(create_provider()).with_protocol_versions(&[&TLS13])?;
-        Ok(builder.with_root_certificates(roots).with_no_client_auth())
+        Ok(builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth())
     };
-    read_text_file(path).and_then(create_config).with_context(|| format!("upstream-ca-file {path:?}"))
+    read_text_file(path).and_then(create_config).with_context(|| format!("{setting_name} {path:?}"))
 }

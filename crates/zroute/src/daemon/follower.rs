@@ -1,6 +1,5 @@
 //! The follower process. Its thread `follower` reads the upstream and writes the table, and the others are an agent's.
 
-use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
@@ -46,7 +45,7 @@ fn start_components(
     let (hangup, addresses) = (signal(SignalKind::hangup())?, settings.get_listen_addresses());
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let connector = Connector::new(settings.upstream_token_file.as_deref(), settings.upstream_ca_file.as_deref())?;
-    let access = AccessPolicy::new(read_tokens(&settings.list_token_files())?, None);
+    let access = AccessPolicy::new(read_tokens(&settings.list_token_files())?, None, settings.allow_plain_text);
     let path = std::path::absolute(&settings.table_path)?;
     let table_lock = lock_file(&path.with_added_extension("lock")).with_context(|| format!("table-path {path:?}"))?;
     let mut sockets = SocketStore::inherit_sockets(addresses)?;
@@ -102,10 +101,7 @@ fn start_components(
 }
 
 fn warn_of_plain_text(settings: &FollowerSettings) {
-    let is_loopback = |address: &str| {
-        address.starts_with("localhost:") || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
-    };
-    if settings.upstream_ca_file.is_none() && !settings.upstream.iter().all(|address| is_loopback(address)) {
+    if settings.find_plain_text_upstream().is_some() {
         tracing::warn!(
             "upstream-ca-file is not set: whoever is on the network path can read the token and forge routes"
         );

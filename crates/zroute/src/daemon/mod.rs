@@ -81,7 +81,7 @@ fn start_components(
     let keys = ClusterKeys::load(&settings.key_file)?;
     let token_files = settings.list_token_files();
     let tls_config = settings.api_tls_file.as_deref().map(read_server_tls_config).transpose()?;
-    let access = AccessPolicy::new(read_tokens(&token_files)?, tls_config);
+    let access = AccessPolicy::new(read_tokens(&token_files)?, tls_config, settings.allow_plain_text);
     let directory = DataDirectory::open(&settings.data_dir, &settings.node, &settings.cluster)?;
     let addresses = settings.get_listen_addresses();
     let mut sockets = SocketStore::inherit_sockets(addresses)?;

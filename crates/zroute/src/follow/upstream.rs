@@ -1,13 +1,16 @@
 //! Opens a connection to an upstream: TCP, TLS if configured, the HTTP upgrade and the first frame.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::select_ok;
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 use zroute_client::ErrorBody;
@@ -21,6 +24,9 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// From the name's resolution to the HTTP response.
 const UPGRADE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Between the attempts on the addresses of one name, as in RFC 8305.
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
+const AUTHORITY_SETTING_NAME: &str = "upstream-ca-file";
 const MAX_RESPONSE_BYTES: u64 = 8 << 10;
 const MAX_RESPONSE_HEADERS: usize = 32;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -40,24 +46,42 @@ impl Connector {
     /// Fails if a file is invalid.
     pub(crate) fn new(token_path: Option<&Path>, authority_path: Option<&Path>) -> anyhow::Result<Self> {
         token_path.map(read_token_file).transpose()?;
-        authority_path.map(read_client_tls_config).transpose()?;
+        authority_path.map(|path| read_client_tls_config(AUTHORITY_SETTING_NAME, path)).transpose()?;
         Ok(Self { token_path: token_path.map(Into::into), authority_path: authority_path.map(Into::into) })
     }
 
     pub(super) async fn connect(&self, address: &str) -> anyhow::Result<Connection> {
-        let upgrade = timeout(UPGRADE_TIMEOUT, self.upgrade_connection(address)).await;
+        let upgrade = timeout(UPGRADE_TIMEOUT, self.upgrade_any_connection(address)).await;
         let mut stream = upgrade.ok().with_context(|| format!("no response within {UPGRADE_TIMEOUT:?}"))??;
         let frame = read_frame(&mut stream, MAX_MESSAGE_BYTES, SILENCE_TIMEOUT).await?;
         Ok(Connection { stream, hello: postcard::from_bytes(&frame).context("its first frame does not decode")? })
     }
 
-    async fn upgrade_connection(&self, address: &str) -> anyhow::Result<BufReader<Box<dyn Stream>>> {
-        let socket = TcpStream::connect(address).await?;
+    /// Races the addresses of the name. Their order is random, so that an agent that answers but is refused hides no other.
+    async fn upgrade_any_connection(&self, address: &str) -> anyhow::Result<BufReader<Box<dyn Stream>>> {
+        let mut socket_addresses = Vec::from_iter(lookup_host(address).await?);
+        ensure!(!socket_addresses.is_empty(), "its name has no address");
+        socket_addresses.shuffle(&mut rand::rng());
+        let attempts = socket_addresses.into_iter().zip(0..).map(|(socket_address, index)| {
+            Box::pin(async move {
+                sleep(ATTEMPT_INTERVAL * index).await;
+                self.upgrade_connection(address, socket_address).await
+            })
+        });
+        Ok(select_ok(attempts).await?.0)
+    }
+
+    async fn upgrade_connection(
+        &self,
+        address: &str,
+        socket_address: SocketAddr,
+    ) -> anyhow::Result<BufReader<Box<dyn Stream>>> {
+        let socket = TcpStream::connect(socket_address).await?;
         socket.set_nodelay(true)?;
         let mut stream: Box<dyn Stream> = Box::new(socket);
         if let Some(path) = &self.authority_path {
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-            let connector = TlsConnector::from(Arc::new(read_client_tls_config(path)?));
+            let connector = TlsConnector::from(Arc::new(read_client_tls_config(AUTHORITY_SETTING_NAME, path)?));
             let handshake = connector.connect(ServerName::try_from(host.to_owned())?, stream).await;
             stream = Box::new(handshake.context("the TLS handshake has failed")?);
         }

@@ -66,9 +66,18 @@ async fn non_loopback_address_without_a_token_does_not_start() {
     assert!(error.contains("api-token-file"), "{error}");
 }
 
+/// K1017.
+#[tokio::test]
+async fn non_loopback_address_without_tls_does_not_start() {
+    let agent = TestAgent::new("nrt-1").with_flag("api-addr", "0.0.0.0:0").with_file("api-token-file", TOKEN);
+    let error = agent.get_startup_error().await;
+    assert!(error.contains("api-tls-file") && error.contains("allow-plain-text"), "{error}");
+}
+
 #[tokio::test]
 async fn non_loopback_address_serves_only_requests_with_the_token() {
     let agent = TestAgent::new("nrt-1").with_flag("bootstrap", true).with_flag("api-addr", "0.0.0.0:0");
+    let agent = agent.with_flag("allow-plain-text", true);
     let agent = agent.with_file("api-token-file", format!("{TOKEN}\r\n")).start().await;
     for token in [None, Some("another-token-0123456789"), Some(&TOKEN[..20])] {
         let client = Client::new(agent.client.get_address(), token).unwrap();

@@ -156,6 +156,7 @@ fn invalid_setting_fails_the_start_with_its_name() -> Result<()> {
         ("--table-path=table --upstream=http://a:1", "expected HOST:PORT"),
         ("--config=follower.toml --api-addr=unix:socket", "is not a route table"),
         ("--config=follower.toml --api-addr=0.0.0.0:0", "needs a bearer token"),
+        ("--config=follower.toml --api-addr=0.0.0.0:0 --api-read-token-file=text", "set allow-plain-text"),
         ("--config=follower.toml --upstream-ca-file=text", "holds no PEM certificate"),
         ("--config=follower.toml --upstream-token-file=absent", "token file \"absent\""),
     ] {
