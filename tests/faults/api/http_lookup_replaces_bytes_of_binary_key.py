@@ -10,7 +10,7 @@ Got: the query parser replaces invalid UTF-8 with U+FFFD, so all keys are equal 
 --control uses the text form of the addresses.
 """
 
-# case: open K1064
+# case: fixed K1064
 
 import collections
 import ctypes

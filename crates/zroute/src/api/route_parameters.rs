@@ -40,8 +40,9 @@ pub(super) struct RouteParameters {
     /// How long to wait for a first route, at most 60.
     #[param(value_type = Option<f64>)]
     wait_seconds: Option<Duration>,
-    /// Orders each region's instances by this text of up to 1,024 bytes, in the same way on every node.
-    key: Option<String>,
+    /// Orders each region's instances by this key of up to 1,024 bytes, in the same way on every node.
+    #[param(value_type = Option<String>)]
+    key: Option<Vec<u8>>,
     /// Only instances whose metadata has this value for `KEY`. It may be repeated with other keys.
     #[param(rename = "metadata.KEY", value_type = Option<String>)]
     metadata: Vec<(String, String)>,
@@ -51,7 +52,8 @@ impl RouteParameters {
     /// An empty `region`, `id`, `port` or `key` counts as absent.
     pub(super) fn parse(query: &str) -> ApiResult<Self> {
         let (mut parameters, mut metadata_byte_count) = (Self::default(), 0);
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+        for pair in query.split('&') {
+            let Some((name, value)) = form_urlencoded::parse(pair.as_bytes()).next() else { continue };
             let create_error = |problem: &str| {
                 ApiError::invalid(format!(
                     "parameter {} is invalid: {problem}",
@@ -90,10 +92,13 @@ impl RouteParameters {
                         .replace(wait.filter(|wait| *wait <= MAX_WAIT_TIMEOUT).ok_or_else(problem)?)
                         .is_some()
                 }
-                "key" if value.len() > MAX_KEY_BYTES => {
-                    return Err(create_error(&format!("a key has at most {MAX_KEY_BYTES} bytes")));
+                "key" => {
+                    let key = decode_value_bytes(pair);
+                    if key.len() > MAX_KEY_BYTES {
+                        return Err(create_error(&format!("a key has at most {MAX_KEY_BYTES} bytes")));
+                    }
+                    parameters.key.replace(key).is_some()
                 }
-                "key" => parameters.key.replace(value.to_string()).is_some(),
                 _ => {
                     let Some(key) = name.strip_prefix("metadata.").filter(|key| !key.is_empty()) else {
                         return Err(create_error("expected a filter such as metadata.KEY"));
@@ -137,9 +142,15 @@ impl RouteParameters {
         selection.split = self.split.as_deref().and_then(Split::parse);
         selection.avoid_overdue = self.avoid_overdue == Some(true);
         selection.startable = self.startable == Some(true);
-        selection.key = self.key.as_deref().filter(|key| !key.is_empty()).map(str::as_bytes);
+        selection.key = self.key.as_deref().filter(|key| !key.is_empty());
         look_up(&selection)
     }
+}
+
+/// Returns the value of `NAME=VALUE`. Unlike `form_urlencoded`, it keeps bytes that are not UTF-8.
+fn decode_value_bytes(pair: &str) -> Vec<u8> {
+    let value = pair.split_once('=').map_or("", |(_, value)| value);
+    percent_encoding::percent_decode_str(&value.replace('+', " ")).collect()
 }
 
 /// Returns whether `field` already had a value.
