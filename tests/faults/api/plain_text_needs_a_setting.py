@@ -72,8 +72,14 @@ try:
     results = {
         "requests with TLS": ([send_request(*request, True) for request in REQUESTS], [200] * 3),
         "requests in plain text": ([send_request(*request, False) for request in REQUESTS], [403] * 3),
-        "commands with TLS": ([run_command(f"{name} {with_tls}") for name in ("drain", "instances", "history")], [0] * 3),
-        "another authority": (run_command(f"status {with_tls.replace(str(authority_file), str(other_authority_file))}"), 3),
+        "commands with TLS": (
+            [run_command(f"{name} {with_tls}") for name in ("drain", "instances", "history")],
+            [0] * 3,
+        ),
+        "another authority": (
+            run_command(f"status {with_tls.replace(str(authority_file), str(other_authority_file))}"),
+            3,
+        ),
         "no authority": (run_command(f"status --api-addr=https://{ADDRESS}"), 2),
         "command in plain text": (run_command(f"status --api-addr={ADDRESS}"), 2),
         "follower with TLS": (is_follower_ready("tls", "127.2.0.1", f"--upstream-ca-file={authority_file}"), True),
