@@ -29,8 +29,39 @@ while it waits, so the probes overlap and nothing overtakes.
 **Cost.** One call of `poll` for each write. Writes wait for earlier probes: one round trip, or about 1 s if that host does not answer.
 A client that closes without reading the reply can no longer count on its write.
 
-**What remains.** The agent must learn of the close. A client or proxy that gives up but keeps the connection open, and a network that
-delays the close beyond the next request, leave two concurrent writes.
+## A lost close
+
+**Found by** a model that tested the API of 0.4.0 with 20% packet loss. The kernel retransmitted the request of a closed connection, and its FIN
+arrived later still. The agent took "no FIN yet" for "connected", and committed `running` above the acknowledged stop.
+
+**Fix.** Only positive evidence counts, gathered after the request has joined the queue.
+
+| Client | Evidence |
+| --- | --- |
+| Unix socket | `poll` |
+| TCP in the agent's network namespace | `sock_diag` shows that a process still has the client's socket. Loopback can lose packets too, under a firewall or a full queue |
+| Any other, also with TLS | The acknowledgement of a probe |
+
+A probe is two segments of one byte, because Linux delays the acknowledgement of a single one by 40 ms on a connection in use. A request that takes a second
+position, such as a revert after a conflict, had reused its first probe's answer, and now sends a new one. The seven bytes of `HTTP/1.` last for three
+probes, and a fourth completes them to `100 Continue`.
+
+**Rejected.**
+
+- A probe for every TCP write doubles the packets of the default loopback setup, and adds a tick of the timer to each write.
+- Probing only after another write of the same row needs a record of all rows, and a bound on when a request was sent, which a new connection does not give.
+- A queue for each row would spare other writes the wait for a probe, but would order a write only against later ones of the same row.
+
+## An open connection
+
+The agent cannot know that a client has given up while it keeps the connection. [`Zroute-Order`](../../design/write-order.md) covers that.
+
+**Cost of both.** One `sock_diag` query for each write over loopback TCP. A write from elsewhere takes a round trip and 1 to 2 ms more, and later writes
+of all clients wait for that, for about 1 s at most. A client whose host acknowledges nothing in that time gets 408, also for a stop.
+
+**What remains.** A client or proxy that gives up, keeps the connection open and sends no `Zroute-Order` has two concurrent writes.
 
 **Tests.** `request_keeps_its_position_while_its_half_closed_client_is_probed`, `request_whose_client_has_disconnected_does_not_follow_its_later_ones`,
-`client_that_has_closed_only_its_sending_side_gets_each_response`, and `tests/faults/api/abandoned_write_undoes_acknowledged_stop.py`.
+`client_that_has_closed_only_its_sending_side_gets_each_response`, `each_position_of_a_request_has_its_own_probe_and_the_response_stays_valid`,
+`write_with_an_order_undoes_no_later_stop_and_a_stop_is_never_refused`, `stop_is_not_undone_after_the_agent_has_forgotten_it`,
+`tests/faults/api/abandoned_write_undoes_acknowledged_stop.py`, and `closed_write_undoes_later_stop_under_packet_loss.py` beside it, also with `--remote` and `--open`.
