@@ -56,7 +56,7 @@ probes, and a fourth completes them to `100 Continue`.
 
 The agent cannot know that a client has given up while it keeps the connection. [`Zroute-Order`](../../design/write-order.md) covers that.
 
-**Cost of both.** One `sock_diag` query for each write over loopback TCP. A write from elsewhere takes a round trip and 1 to 2 ms more, and later writes
+**Cost of both.** One `sock_diag` query for each write over loopback TCP. A write from elsewhere takes a round trip and about 2.5 ms more (a median of 2.9 ms against 0.4 ms over a veth pair, on a loaded machine), and later writes
 of all clients wait for that, for about 1 s at most. A client whose host acknowledges nothing in that time gets 408, also for a stop.
 
 **What remains.** A client or proxy that gives up, keeps the connection open and sends no `Zroute-Order` has two concurrent writes.
