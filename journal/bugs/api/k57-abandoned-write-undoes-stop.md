@@ -39,7 +39,7 @@ arrived later still. The agent took "no FIN yet" for "connected", and committed 
 | Client | Evidence |
 | --- | --- |
 | Unix socket | `poll` |
-| TCP in the agent's network namespace | `sock_diag` shows that a process still has the client's socket. Loopback can lose packets too, under a firewall or a full queue |
+| TCP in the agent's network namespace, without a half-close | `sock_diag` shows that a process still has the client's socket. Loopback can lose packets too, under a firewall or a full queue |
 | Any other, also with TLS | The acknowledgement of a probe |
 
 A probe is two segments of one byte, because Linux delays the acknowledgement of a single one by 40 ms on a connection in use. A request that takes a second

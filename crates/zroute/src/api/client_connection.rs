@@ -3,9 +3,9 @@
 //! A client that has given up on a write may send a later one on another connection, and the two can reach the agent in
 //! either order. So a write takes its position in the order only while its client's socket is known to be open.
 //!
-//! The kernel knows that of a client in this network namespace. For any other, TCP shows nothing: the close may have been
-//! lost, and looks like a half-close if it has arrived. A socket's answer to data is the proof: a reset or an acknowledgement.
-//! The probe for that is the start of the response, which is always the same.
+//! TCP does not show that: a close may have been lost, and looks like a half-close if it has arrived. A socket's answer to data
+//! is the proof: a reset or an acknowledgement. The probe for that is the start of the response, which is always the same.
+//! A client in this network namespace needs none while the kernel reports its socket as open in both directions.
 
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -106,7 +106,13 @@ impl ConnectionState {
         let is_acknowledged = match &self.tcp_client {
             // A Unix socket reports a close as `HUP`.
             None => true,
-            Some(client) if probe.sent_segment_count == 0 && client.has_open_local_socket() => return Ok(Some(true)),
+            Some(client)
+                if probe.sent_segment_count == 0
+                    && self.poll_events()?.is_empty()
+                    && client.has_open_local_socket() =>
+            {
+                return Ok(Some(true));
+            }
             Some(_) => {
                 self.send_probe(probe)?.is_ready()
                     && zroute_sys::count_unacknowledged_bytes(self.socket.get_descriptor())? == 0
@@ -365,10 +371,15 @@ mod tests {
         let (_open_client, socket) = UnixStream::pair().unwrap();
         let later = ClientConnection::new(socket, None, Semaphore::new(0).into());
         half_closed_client.shutdown(Shutdown::Write).unwrap();
-        // The runtime has not yet seen that the socket is writable, so the first poll cannot complete the probe.
+        earlier.wait_for_end_of_input().await;
+        // The kernel holds the probe back, so that its acknowledgement cannot arrive within the first poll.
+        let set_cork =
+            |is_corked| rustix::net::sockopt::set_tcp_cork(earlier.lock_state().socket.get_descriptor(), is_corked);
+        set_cork(true).unwrap();
         let mut earlier_lock = Box::pin(earlier.lock_if_connected(&mutex));
         assert!(earlier_lock.as_mut().now_or_never().is_none());
         assert!(later.lock_if_connected(&mutex).now_or_never().is_none(), "a later request has overtaken the probe");
+        set_cork(false).unwrap();
         assert!(earlier_lock.await.is_ok());
     }
 }
