@@ -7,7 +7,7 @@ Got: "Reverted 0 instances" and exit status 0. HTTP trims the write's header, an
 --control passes "release 42".
 """
 
-# case: open K1035
+# case: fixed K1035
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
 

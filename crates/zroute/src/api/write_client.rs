@@ -84,8 +84,9 @@ impl<S: Sync> FromRequestParts<S> for WriteClient {
     }
 }
 
+/// HTTP removes the outer spaces of a header, so every other source of an actor must too.
 pub(super) fn parse_actor(parameter: &str, text: &[u8]) -> ApiResult<Actor> {
-    Actor::from_bytes(text).map_err(|error| {
+    Actor::from_bytes(text.trim_ascii()).map_err(|error| {
         ApiError::invalid(format!("{parameter} {} is invalid: {error}", quote_value(&String::from_utf8_lossy(text))))
     })
 }
