@@ -36,6 +36,7 @@ type Table struct {
 }
 
 // The garbage collector closes a mapping, so that Close cannot free it during another goroutine's call.
+// It must hold a pointer: a small object without one shares its block with others, and its cleanup may never run.
 type mapping struct {
 	table     C.uintptr_t
 	waitMutex sync.Mutex

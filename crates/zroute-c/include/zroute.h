@@ -3,6 +3,7 @@
  * Build with `pkg-config --cflags --libs zroute`. A pick takes no lock and never waits for the agent.
  * Every function is thread-safe, except that nothing may use a table during or after its zroute_close.
  * None is async-signal-safe. A process that forks must open the table afterwards.
+ * The library's threads block all signals but those of a fault.
  */
 
 #ifndef ZROUTE_H

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod scheduler;
+mod signals;
 mod threads;
 mod vm_generation;
 
@@ -19,6 +20,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, fallocate};
 
 pub use self::scheduler::prioritize_thread;
+pub use self::signals::run_with_signals_blocked;
 pub use self::threads::{map_ahead, map_ranges, visit_items};
 pub use self::vm_generation::VmGeneration;
 

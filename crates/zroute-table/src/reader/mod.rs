@@ -82,7 +82,7 @@ impl Reader {
     pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
         let (source, memory) = PathSource::open(path.as_ref())?;
         let (source, current) = (Arc::new(source), Arc::new(ArcSwap::from_pointee(memory)));
-        watcher::start_watcher(&source, current.clone())
+        zroute_sys::run_with_signals_blocked(|| watcher::start_watcher(&source, current.clone()))
             .map_err(|cause| OpenError::Io { path: source.path.clone(), cause })?;
         Ok(Self { current, source: Some(source), waiters: Arc::default() })
     }

@@ -66,7 +66,8 @@ impl Future for AppChange<'_> {
         if !state.is_thread_running {
             let reader = reader.clone();
             let builder = thread::Builder::new().name("table-waiter".into());
-            builder.spawn(move || reader.wake_waiters()).expect("cannot start the thread that waits for routes");
+            zroute_sys::run_with_signals_blocked(|| builder.spawn(move || reader.wake_waiters()))
+                .expect("cannot start the thread that waits for routes");
             state.is_thread_running = true;
         }
         drop(state);
