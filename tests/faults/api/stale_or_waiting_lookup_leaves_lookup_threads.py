@@ -10,7 +10,9 @@ Got: the request threads serve the first, so its lookups wait behind the listing
 --control leaves out that one lookup.
 """
 
-# case: open K1075
+# case: fixed K1075
+# case: fixed K1075 -- --wait
+# case: fixed K1075 -- --large
 
 import collections
 import http.client

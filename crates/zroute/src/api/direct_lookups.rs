@@ -1,12 +1,14 @@
-//! Answers a connection's requests without hyper for as long as they are plain, successful lookups.
+//! Answers a connection's requests without hyper for as long as they are plain lookups.
 //!
-//! Anything else, such as another endpoint, a body, an error or a very long request, passes the connection to
-//! hyper for good, together with the unanswered bytes. `journal/measurements/frontends.md` has the gain.
+//! The router answers one that has no immediate answer, as when it waits or is large, and the connection then continues here. Anything else, such
+//! as another endpoint, a body or a very long request, passes the connection to hyper for good, together with the
+//! unanswered bytes. `journal/measurements/frontends.md` has the gain.
 
 use std::cell::RefCell;
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
@@ -23,16 +25,19 @@ const MAX_PENDING_OUTPUT_BYTES: usize = 16 << 10;
 /// Headers that affect the framing of the request or the life of the connection.
 const FRAMING_HEADERS: [&str; 5] = ["connection", "content-length", "expect", "transfer-encoding", "upgrade"];
 
-/// Returns the bytes with which hyper must continue, or `None` if the client has closed the connection.
+/// Serves the lookups in `input` and after it. Returns the bytes from the first request that it cannot answer, or `None` if the
+/// client has closed the connection.
 pub(super) async fn serve_lookups(
     state: &LookupState,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     socket_kind: SocketKind,
+    mut input: Vec<u8>,
     idle_timeout: Duration,
 ) -> io::Result<Option<Vec<u8>>> {
-    let (mut input, mut output, mut known_headers) = (Vec::with_capacity(READ_BUFFER_BYTES), Vec::new(), None);
+    input.reserve(READ_BUFFER_BYTES);
+    let (mut output, mut known_headers) = (Vec::new(), None);
     let mut deadline = Instant::now() + idle_timeout;
-    while timeout_at(deadline, stream.read_buf(&mut input)).await?? > 0 {
+    loop {
         let mut offset = 0;
         while offset < input.len()
             && let Some(length) = answer_lookup(state, socket_kind, &input[offset..], &mut known_headers, &mut output)
@@ -50,8 +55,27 @@ pub(super) async fn serve_lookups(
         if !input.is_empty() && !is_partial_request(&input) {
             return Ok(Some(input));
         }
+        if timeout_at(deadline, stream.read_buf(&mut input)).await?? == 0 {
+            return Ok(None);
+        }
     }
-    Ok(None)
+}
+
+/// Returns the request at the start of `input` and its length, if it is a lookup with plain framing.
+pub(super) fn parse_lookup(input: &[u8]) -> Option<(Request<Body>, usize)> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let mut head = httparse::Request::new(&mut headers);
+    let (target, length) = parse_head(&mut head, input).filter(|(_, length)| *length < MAX_PARTIAL_REQUEST_BYTES)?;
+    lookups::PATH_PREFIXES.iter().find(|prefix| target.starts_with(*prefix))?;
+    let mut request = KnownHeaders::convert_headers(&[], head.headers)?.request.map(Body::from);
+    *request.uri_mut() = target.parse().ok()?;
+    Some((request, length))
+}
+
+/// Returns the target and the length of a complete `GET` of HTTP/1.1.
+fn parse_head<'a>(head: &mut httparse::Request<'_, 'a>, input: &'a [u8]) -> Option<(&'a str, usize)> {
+    let httparse::Status::Complete(length) = head.parse(input).ok()? else { return None };
+    Some((head.path.filter(|_| input.starts_with(b"GET ") && head.version == Some(1))?, length))
 }
 
 async fn flush_output(stream: &mut (impl AsyncWrite + Unpin), output: &mut Vec<u8>) -> io::Result<()> {
@@ -105,8 +129,7 @@ fn answer_lookup(
 ) -> Option<usize> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut request = httparse::Request::new(&mut headers);
-    let httparse::Status::Complete(length) = request.parse(input).ok()? else { return None };
-    let target = request.path.filter(|_| input.starts_with(b"GET ") && request.version == Some(1))?;
+    let (target, length) = parse_head(&mut request, input)?;
 
     let header_bytes = &input["GET ".len() + target.len()..length];
     let known_headers = match known_headers {
@@ -119,9 +142,18 @@ fn answer_lookup(
     thread_local!(static BODY: RefCell<Vec<u8>> = RefCell::default());
     BODY.with_borrow_mut(|body| {
         body.clear();
-        let status = lookups::try_write_answer(state, target, body)?;
+        let (status, retry_seconds) = match lookups::try_write_answer(state, target, body)? {
+            Ok(status) => (status, None),
+            Err(error) => {
+                *body = serde_json::to_vec(&error.create_body()).ok()?;
+                (error.status, error.get_retry_seconds())
+            }
+        };
         write_status_line(output, status);
         output.extend_from_slice(b"\r\ncontent-type: application/json");
+        if let Some(seconds) = retry_seconds {
+            output.extend_from_slice(format!("\r\nretry-after: {seconds}").as_bytes());
+        }
         write_head_end(output, body.len());
         output.extend_from_slice(body);
         state.metrics.count_response(status);

@@ -138,7 +138,7 @@ impl DirectWrites<'_> {
 }
 
 /// Replaces `output` with the encoding of `response`.
-async fn encode_response(response: Response, output: &mut Vec<u8>) -> io::Result<()> {
+pub(super) async fn encode_response(response: Response, output: &mut Vec<u8>) -> io::Result<()> {
     let (head, body) = response.into_parts();
     let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
     output.clear();

@@ -42,6 +42,15 @@ impl ApiError {
         Self { retry_after: Some(Duration::from_secs(1)), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, code, message) }
     }
 
+    /// Returns the value of the header `Retry-After`.
+    pub(super) fn get_retry_seconds(&self) -> Option<u64> {
+        self.retry_after.map(|delay| (delay.as_secs_f64().ceil() as u64).max(1))
+    }
+
+    pub(super) fn create_body(&self) -> ErrorBody {
+        ErrorBody { error: ErrorDetail { code: self.code.to_owned(), message: self.message.clone() } }
+    }
+
     pub(super) fn not_ready() -> Self {
         Self::unavailable(
             "not_ready",
@@ -80,10 +89,9 @@ impl From<tokio::task::JoinError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let body = ErrorBody { error: ErrorDetail { code: self.code.to_owned(), message: self.message } };
-        let mut response = (self.status, Json(body)).into_response();
-        if let Some(delay) = self.retry_after {
-            response.headers_mut().insert(RETRY_AFTER, (delay.as_secs_f64().ceil() as u64).max(1).into());
+        let mut response = (self.status, Json(self.create_body())).into_response();
+        if let Some(seconds) = self.get_retry_seconds() {
+            response.headers_mut().insert(RETRY_AFTER, seconds.into());
         }
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, Method, Request, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
 use zroute_table::{LastKnownReader, LookupError, Reader};
 
@@ -49,15 +49,16 @@ impl LookupState {
 pub(super) fn try_fast_lookup<B>(state: &LookupState, request: &Request<B>) -> Option<Response> {
     let target = request.uri().path_and_query().filter(|_| request.method() == Method::GET)?;
     let mut body = Vec::new();
-    try_write_answer(state, target.as_str(), &mut body).map(|status| create_response(status, body))
+    try_write_answer(state, target.as_str(), &mut body)
+        .map(|result| result.map(|status| create_response(status, body)).into_response())
 }
 
-/// Writes the answer to `body` if `target`, a path and query, is a lookup that the serving thread can answer at once.
-pub(super) fn try_write_answer(state: &LookupState, target: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+/// Writes the answer to `body` if `target`, a path and query, is a lookup that the serving thread can answer or refuse at once.
+pub(super) fn try_write_answer(state: &LookupState, target: &str, body: &mut Vec<u8>) -> Option<ApiResult<StatusCode>> {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     match path.strip_prefix(routes::PATH_PREFIX) {
         Some(app) => routes::try_write_routes(state, app, query, body),
-        None => hosts::try_write_host(state, path.strip_prefix(hosts::PATH_PREFIX)?, query, body),
+        None => hosts::try_write_host(state, path.strip_prefix(hosts::PATH_PREFIX)?, query, body).map(Ok),
     }
 }
 

@@ -45,10 +45,15 @@ enum Outcome {
 type Bounds = (usize, usize);
 
 /// Writes the answer to `body` if the lookup of `app` with `query` succeeds at once on the serving thread.
-pub(super) fn try_write_routes(state: &LookupState, app: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+pub(super) fn try_write_routes(
+    state: &LookupState,
+    app: &str,
+    query: &str,
+    body: &mut Vec<u8>,
+) -> Option<ApiResult<StatusCode>> {
     let lookup = Lookup { app: zroute_proto::parse_label(app).ok()?, parameters: RouteParameters::parse(query).ok()? };
-    let outcome = lookup.run_inline(state, !lookup.parameters.get_wait().is_zero(), body).ok()?;
-    matches!(outcome, Outcome::Answered).then_some(StatusCode::OK)
+    let outcome = lookup.run_inline(state, !lookup.parameters.get_wait().is_zero(), body);
+    outcome.map(|outcome| matches!(outcome, Outcome::Answered).then_some(StatusCode::OK)).transpose()
 }
 
 /// Returns the routable instances of an app, nearest region first.

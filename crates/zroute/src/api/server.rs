@@ -1,6 +1,6 @@
 //! Accepts API connections and serves HTTP/1.1 on them.
 //!
-//! A connection starts on the lookup runtime, and moves to the request runtime with its first request that is not a plain
+//! A connection starts on the lookup runtime, and moves to the request runtime with its first request that is not a
 //! lookup. So no write, listing or watch runs on the threads that answer a proxy. `journal/measurements/lookup-stalls.md` has the gain.
 
 use std::convert::Infallible;
@@ -10,15 +10,16 @@ use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, Request, StatusCode, Version};
-use axum::response::IntoResponse;
+use axum::http::{HeaderValue, Request, Version};
+use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Router};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -34,7 +35,7 @@ use zroute_client::ApiAddress;
 
 use super::access::SocketKind;
 use super::client_connection::{self, ClientConnection, create_disconnected_error};
-use super::direct_writes::DirectWrites;
+use super::direct_writes::{DirectWrites, encode_response};
 use super::loopback_user::TcpClient;
 use super::resetting_socket::{ResettingSocket, has_http_1_1_request};
 use super::stop_order::ORDER_HEADER;
@@ -234,6 +235,46 @@ fn get_socket_kind(tcp_client: Option<&TcpClient>) -> SocketKind {
     }
 }
 
+/// Answers a request that changes nothing, unless its client closes the connection first.
+async fn call_until_closed<B>(
+    router: &TowerToHyperService<Router>,
+    request: Request<B>,
+    client: &ClientConnection,
+    listener_token: &Weak<()>,
+) -> Response
+where
+    B: HttpBody<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+{
+    let mut response = tokio::select! {
+        biased;
+        response = router.call(request) => response.into_response(),
+        () = client.wait_until_closed() => create_disconnected_error().into_response(),
+    };
+    if listener_token.strong_count() > MAX_REUSED_CONNECTIONS {
+        response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
+    }
+    response
+}
+
+/// Answers one lookup through the router. Returns whether the connection stays open.
+async fn serve_routed_lookup<S: Stream>(
+    Service { lookups, router, .. }: Service,
+    socket: OwnedFd,
+    connection_permits: Arc<Semaphore>,
+    listener_token: Weak<()>,
+    mut request: Request<Body>,
+) -> io::Result<bool> {
+    let stream = S::register_socket(socket)?;
+    let tcp_client = stream.get_tcp_client()?.map(Arc::new);
+    let mut client = ClientConnection::new(stream, tcp_client, connection_permits);
+    request.extensions_mut().insert(client.clone());
+    let response = call_until_closed(&TowerToHyperService::new(router), request, &client, &listener_token).await;
+    lookups.metrics.count_response(response.status());
+    let (stays_open, mut output) = (!response.headers().contains_key(CONNECTION), Vec::new());
+    encode_response(response, &mut output).await?;
+    client.write_all(&output).await.map(|()| stays_open)
+}
+
 /// Returns whether `request` changes nothing, so that it can end with its connection.
 fn is_read<B>(request: &Request<B>) -> bool {
     request.method().is_safe() || request.uri().path() == "/v1/survey"
@@ -259,12 +300,24 @@ impl Connection {
     async fn serve<S: Stream>(self, mut stream: S) {
         let Ok(tcp_client) = stream.get_tcp_client() else { return };
         let socket_kind = get_socket_kind(tcp_client.as_ref());
-        let Ok(Some(unanswered)) =
-            direct_lookups::serve_lookups(&self.service.lookups, &mut stream, socket_kind, IDLE_TIMEOUT).await
-        else {
-            return;
-        };
-        self.move_to_request_runtime(stream, unanswered);
+        let (lookups, mut input) = (&self.service.lookups, Vec::new());
+        loop {
+            let result = direct_lookups::serve_lookups(lookups, &mut stream, socket_kind, input, IDLE_TIMEOUT).await;
+            let Ok(Some(unanswered)) = result else { return };
+            input = unanswered;
+            let lookup = direct_lookups::parse_lookup(&input)
+                .filter(|(request, _)| lookups.access.check_request(request, socket_kind).is_ok());
+            // The request runtime needs a descriptor of its own, since this one stays registered here.
+            let lookup = lookup.and_then(|lookup| Some((lookup, stream.get_descriptor().try_clone_to_owned().ok()?)));
+            let Some(((request, length), socket)) = lookup else { return self.move_to_request_runtime(stream, input) };
+            input.drain(..length);
+            let (service, permits) = (self.service.clone(), self.permit.semaphore().clone());
+            let task =
+                serve_routed_lookup::<S>(service, socket, permits, Arc::downgrade(&self.listener_token), request);
+            if !matches!(self.request_runtime.spawn(task).await, Ok(Ok(true))) {
+                return;
+            }
+        }
     }
 
     fn move_to_request_runtime<S: Stream>(self, stream: S, unanswered: Vec<u8>) {
@@ -300,7 +353,7 @@ impl Connection {
                 socket_kind = SocketKind::Tcp;
             }
         }
-        let (client, listener_token) = (&client, &self.listener_token);
+        let (client, listener_token) = (&client, &Arc::downgrade(&self.listener_token));
         let stream = tokio::io::join(io::Cursor::new(unanswered).chain(client.clone()), client.clone());
         let service = service_fn(|mut request: Request<Incoming>| {
             let is_ordered = request.headers().contains_key(ORDER_HEADER);
@@ -326,15 +379,9 @@ impl Connection {
                         if !is_read(&request) {
                             return router.call(request).await;
                         }
-                        let mut response = tokio::select! {
-                            biased;
-                            response = router.call(request) => response?,
-                            () = client.wait_until_closed() => create_disconnected_error().into_response(),
-                        };
-                        if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-                            needs_linger.store(false, Ordering::Relaxed);
-                        } else if Arc::strong_count(listener_token) > MAX_REUSED_CONNECTIONS {
-                            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                        let response = call_until_closed(router, request, client, listener_token).await;
+                        // It is either an upgrade or a close that must free the connection at once.
+                        if response.headers().contains_key(CONNECTION) {
                             needs_linger.store(false, Ordering::Relaxed);
                         }
                         Ok(response)
