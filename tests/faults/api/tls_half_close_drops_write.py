@@ -37,7 +37,10 @@ def send_with_tls(connection: socket.socket, request: bytes) -> bytes:
     connection.sendall(outgoing.read())
     connection.shutdown(socket.SHUT_WR)
     incoming.write(connection.makefile("rb").read())
-    return session.read(65536)
+    response = b""
+    while b"\r\n" not in response:
+        response += session.read(65536)
+    return response
 
 
 def send_without_tls(connection: socket.socket, request: bytes) -> bytes:

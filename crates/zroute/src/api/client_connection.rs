@@ -203,11 +203,15 @@ impl ClientConnection {
         now.checked_sub(idle_time.saturating_sub(MAX_KERNEL_TICK)).unwrap_or(now)
     }
 
+    fn has_input_ended(&self) -> bool {
+        !self.lock_state().poll_events().is_ok_and(|events| events.is_empty())
+    }
+
     /// Returns soon after the client has closed the connection, or its sending side.
     pub(super) async fn wait_for_end_of_input(&self) {
         loop {
             sleep(END_OF_INPUT_POLL_INTERVAL).await;
-            if !self.lock_state().poll_events().is_ok_and(|events| events.is_empty()) {
+            if self.has_input_ended() {
                 return;
             }
         }
@@ -221,7 +225,9 @@ impl ClientConnection {
 
     /// Returns soon after the client has closed the connection.
     pub(super) async fn wait_until_closed(&self) {
-        self.wait_for_end_of_input().await;
+        if !self.has_input_ended() {
+            self.wait_for_end_of_input().await;
+        }
         let mut probe = Probe::default();
         while matches!(self.lock_state().probe_client(&mut probe), Ok(Some(true) | None)) {
             sleep(END_OF_INPUT_POLL_INTERVAL).await;

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::header::CONNECTION;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH};
 use axum::http::{HeaderValue, Request, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Router};
@@ -248,7 +248,8 @@ where
     let mut response = tokio::select! {
         biased;
         response = router.call(request) => response.into_response(),
-        () = client.wait_until_closed() => create_disconnected_error().into_response(),
+        // The delay spares a prompt response the probe.
+        () = client.wait_for_end_of_input().then(|()| client.wait_until_closed()) => create_disconnected_error().into_response(),
     };
     if listener_token.strong_count() > MAX_REUSED_CONNECTIONS {
         response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
@@ -268,8 +269,10 @@ async fn serve_routed_lookup<S: Stream>(
     let tcp_client = stream.get_tcp_client()?.map(Arc::new);
     let mut client = ClientConnection::new(stream, tcp_client, connection_permits);
     request.extensions_mut().insert(client.clone());
-    let response = call_until_closed(&TowerToHyperService::new(router), request, &client, &listener_token).await;
+    let mut response = call_until_closed(&TowerToHyperService::new(router), request, &client, &listener_token).await;
     lookups.metrics.count_response(response.status());
+    // The router has set it, and so does `encode_response`.
+    response.headers_mut().remove(CONTENT_LENGTH);
     let (stays_open, mut output) = (!response.headers().contains_key(CONNECTION), Vec::new());
     encode_response(response, &mut output).await?;
     client.write_all(&output).await.map(|()| stays_open)
