@@ -8,7 +8,7 @@ Expected: 200 with `complete`.
 Got: 400, "this node has committed no version above ...". The repeat returns the last version of the unapplied transaction.
 """
 
-# case: open K1033
+# case: fixed K1033
 
 import json
 from concurrent.futures import ThreadPoolExecutor

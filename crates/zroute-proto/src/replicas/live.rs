@@ -10,7 +10,7 @@ use zroute_table::OwnerIndex;
 use super::ReplicaStore;
 use crate::data::change::ChangeIter;
 use crate::data::stream::ChangeStream;
-use crate::data::transaction::Transaction;
+use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::environment::Environment;
 
 /// The transactions that are prefetched together. Their state takes about 200 KiB of the second-level cache.
@@ -27,6 +27,10 @@ impl LiveQueue {
     #[inline]
     pub(super) fn push_transaction(&mut self, index: OwnerIndex, transaction: Transaction) {
         self.transactions.push_back((index, transaction));
+    }
+
+    pub(super) fn iter_headers(&self) -> impl Iterator<Item = (OwnerIndex, &TransactionHeader)> {
+        self.transactions.iter().map(|(index, transaction)| (*index, &transaction.header))
     }
 
     pub(super) fn discard_owner(&mut self, index: OwnerIndex) {
