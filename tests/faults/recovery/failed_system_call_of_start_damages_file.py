@@ -114,6 +114,8 @@ def check_fault(fault: tuple[str | None, str, str]) -> tuple[bool, list[str]]:
         content = read_content(node)
         is_injected = "INJECTED" in node.log_path.with_suffix(".trace").read_text()
         return is_injected, [f"{key} after {fault}" for key in content if content[key] != expected_content[key]]
+    except TimeoutError:
+        return True, [f"the progress of a start after {fault}"]
     finally:
         node.kill()
         idle_nodes.put(node)
@@ -145,6 +147,9 @@ with Fleet(2, extra_arguments=["--history-disk-mib", "1"]) as fleet:
     for path in node.data_directory.glob("checkpoint.*"):
         path.unlink()
     (node.data_directory / "checkpoint.1").write_bytes(checkpoint)
+    # Each worker has its own table, and within one boot a start at another path waits for 5 s.
+    location_path = node.data_directory / "table-location.json"
+    location_path.write_text(re.sub(r'"boot_id":\d+', '"boot_id":0', location_path.read_text()))
     template_directory = Path(shutil.copytree(node.data_directory, fleet.directory / "template"))
     expected_content = read_content(node)
     assert expected_content["rows of the checkpoint"] == PEER_ROW_COUNT and "gap" not in expected_content["history"]
