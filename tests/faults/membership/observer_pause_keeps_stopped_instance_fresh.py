@@ -8,16 +8,22 @@ Got: about 8 s. The timeout of the stop excludes the observer's stalls, but its 
 --repeat pauses the observer for 3.5 s again and again, with 0.1 s in between. That gives over 15 s.
 --starve has no slow link. The observer runs for 30 ms in each 1.5 s, and the write has 100,000 rows. That gives about 8 s.
 --kill kills the observer instead. Its last renewal keeps the table fresh for 5 s beyond the pending timeout.
+--follower reads the table of a follower of the observer.
 --control leaves out the pause or the kill.
 """
 
-# case: open K1020
+# case: fixed K1020
+# case: fixed timed K1020 -- --repeat
+# case: fixed timed K1020 -- --starve
+# case: fixed K1020 -- --kill
+# case: fixed K1020 -- --follower
 
 import os
 import sys
 import threading
 import time
 
+from followers import Follower
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
 from library_client import OK, Table
 from workloads import start_thread
@@ -55,7 +61,7 @@ with Fleet(3) as fleet:
     owner, observer, relay = fleet.nodes
     owner.commit_changes([make_upsert("web-1", "web")])
     fleet.wait_for_all(lambda node: node.get_route_ids("web") == ["web-1"], 10)
-    table = Table(observer.table_path)
+    table = Table((Follower(fleet, 0, [observer]) if "--follower" in sys.argv else observer).table_path)
     bulk_rows = [
         make_upsert(f"batch-{index}", "batch", metadata={"build": os.urandom(24).hex()})
         for index in range(BULK_ROW_COUNT)

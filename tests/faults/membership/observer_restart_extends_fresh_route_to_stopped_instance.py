@@ -11,7 +11,8 @@ that stop another 4.5 s from its own start.
 --control omits the restart.
 """
 
-# case: open K1020
+# case: fixed timed K1020
+# case: fixed timed K1020 -- --kill
 
 import os
 import signal

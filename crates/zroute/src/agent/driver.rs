@@ -14,7 +14,7 @@ use zroute_proto::{
     SurveyReport, Time, UnknownVersion, WaitId, WaitRequest, WriteError, WriteId, WriteRequest,
 };
 use zroute_sys::VmGeneration;
-use zroute_table::read_boot_clock;
+use zroute_table::{STALE_TIMEOUT, read_boot_clock};
 use zroute_transport::{CloseReason, ClusterKeys, Transport, TransportEvent};
 
 use super::feed::Feed;
@@ -87,6 +87,8 @@ pub(crate) struct Driver {
     /// The time of the last [`Node::advance`]. Freshness counts from it, since the process may have been paused since.
     pub(super) advance_time: Time,
     next_renewal_time: Time,
+    /// The value of [`Node::get_table_expiry`] at the last renewal.
+    renewed_expiry: Time,
     next_restore_time: Time,
     next_history_budget_time: Time,
     stop_time: Option<Time>,
@@ -123,6 +125,7 @@ impl Driver {
             next_wait_id: 0,
             advance_time: Time::ZERO,
             next_renewal_time: Time::ZERO,
+            renewed_expiry: Time::MAX,
             next_restore_time: Time::ZERO,
             next_history_budget_time: Time::MAX,
             stop_time: None,
@@ -152,6 +155,7 @@ impl Driver {
             self.handle_events()?;
             self.send_check_updates()?;
             self.renew_freshness();
+            self.answer_pings();
             let deadline = deadline.min(self.table_shrinking.advance(self.advance_time, self.node.table_mut()));
             let has_more_work =
                 self.run_queries(&mut queues)? || !queues.commands.is_empty() || self.has_pending_pages();
@@ -219,13 +223,15 @@ impl Driver {
 
     fn renew_freshness(&mut self) {
         let now = self.get_time();
-        if now < self.next_renewal_time {
+        let (is_due, is_fresh) = (now >= self.next_renewal_time, self.agent.is_published() && self.node.is_fresh());
+        if is_fresh && (is_due || self.node.get_table_expiry() != self.renewed_expiry) {
+            self.write_renewal();
+        }
+        if !is_due {
             return;
         }
         self.next_renewal_time = now + RENEWAL_INTERVAL;
-        if self.agent.is_published() && self.node.is_fresh() {
-            self.write_renewal();
-        } else if !self.agent.table.is_fresh() {
+        if !is_fresh && !self.agent.table.is_fresh() {
             // The clock of earlier readers omits a suspension.
             self.node.table_mut().expire_freshness();
         }
@@ -260,8 +266,15 @@ impl Driver {
         self.agent.set_warning("table-path", result.err().map(describe));
     }
 
+    /// Returns how long before `advance_time` a renewal must be dated, so that it does not outlast a missing stop's deadline.
+    pub(super) fn get_renewal_age(&self) -> Duration {
+        (self.advance_time + STALE_TIMEOUT).saturating_sub(self.node.get_table_expiry())
+    }
+
     fn write_renewal(&mut self) {
-        self.node.table_mut().renew_freshness_from(self.agent.start_time + self.advance_time);
+        let time = (self.agent.start_time + self.advance_time).saturating_sub(self.get_renewal_age());
+        self.node.table_mut().renew_freshness_from(time);
+        self.renewed_expiry = self.node.get_table_expiry();
     }
 
     fn handle_events(&mut self) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 mod fan_out;
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -49,6 +50,8 @@ pub(super) struct Publisher {
     are_rows_missing: bool,
     /// The encoded rows of each owner that has changed, or `None` if some were not captured.
     changes: BTreeMap<NodeId, Option<Vec<u8>>>,
+    /// The pings that wait for the next step of the state machine, at most one for each follower.
+    pings: Vec<(FollowerId, Duration, OwnedSemaphorePermit)>,
 }
 
 fn create_head(table: &Writer, member: &MemberView<'_>) -> Head {
@@ -74,6 +77,7 @@ impl Publisher {
             regions: iter_region_names(node).map(str::to_owned).collect(),
             are_rows_missing: node.table().are_rows_missing(),
             changes: BTreeMap::new(),
+            pings: Vec::new(),
         }
     }
 
@@ -192,15 +196,24 @@ impl Driver {
     /// Queues the answer to `request` after all changes so far. It holds `permit` until it is written.
     pub(crate) fn answer_follower(&mut self, id: FollowerId, request: &Request, permit: OwnedSemaphorePermit) {
         self.publish_to_followers();
-        let Some(publisher) = &self.followers else { return };
-        let frame = match request {
+        let Some(publisher) = &mut self.followers else { return };
+        match request {
             // The process may have been paused since the state machine last ran.
-            Request::Ping(time) => {
-                encode_frame(&Message::Pong(time.saturating_sub(self.get_time() - self.advance_time)))
+            Request::Ping(time) => publisher.pings.push((id, *time, permit)),
+            Request::Fetch(owner, known_rows) => {
+                let frame = encode_page(&self.node, *owner, known_rows);
+                let _ = publisher.items.send(Item::Answer(id, frame, Some(permit)));
             }
-            Request::Fetch(owner, known_rows) => encode_page(&self.node, *owner, known_rows),
-        };
-        let _ = publisher.items.send(Item::Answer(id, frame, Some(permit)));
+        }
+    }
+
+    /// Answers the pings that have preceded the last step of the state machine, whose changes must have been published.
+    pub(super) fn answer_pings(&mut self) {
+        let age = self.get_renewal_age();
+        let Some(Publisher { items, pings, .. }) = &mut self.followers else { return };
+        for (id, time, permit) in pings.drain(..) {
+            let _ = items.send(Item::Answer(id, encode_frame(&Message::Pong(time.saturating_sub(age))), Some(permit)));
+        }
     }
 
     pub(crate) fn send_keepalive(&mut self, id: FollowerId) {

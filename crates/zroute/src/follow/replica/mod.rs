@@ -337,7 +337,8 @@ impl Replica {
                 valid_time = valid_time.min(pending.valid_time);
             }
         }
-        self.renewal_time = self.renewal_time.max(valid_time);
+        // It moves back when the upstream learns that it lacks a stop.
+        self.renewal_time = valid_time;
         self.table.renew_freshness_from(self.renewal_time);
         if !self.is_published && !self.pending.values().any(|pending| matches!(pending.fetch, Fetch::Requested(..))) {
             self.table.publish().context("cannot publish the table")?;
