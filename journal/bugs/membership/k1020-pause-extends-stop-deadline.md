@@ -20,7 +20,7 @@ The answers to followers' pings have the same limit, and a follower's renewal ca
 **Cost.** A node that pauses or restarts while it lacks a stop has a stale table for all apps, up to 5 s earlier than before. A node with a pending summary checks it every 50 ms.
 
 **What remains.** A node that stops running before the heartbeat that reports a stop has reached it cannot know of that stop. Its table is fresh for 5 s from then, so the bound is longer by the heartbeat's
-delay. A follower adds up to one ping interval, and a watch has no such limit.
+delay. No fix keeps the promise about pauses: such a node has had the same inputs as one whose owner has stopped nothing, and which must stay fresh for 4 s. A follower adds up to one ping interval, and a watch has no such limit.
 
 **Tests.** `pauses_and_restarts_of_an_observer_do_not_extend_the_fresh_route_to_a_stopped_instance` and `missing_stop_never_makes_the_table_of_a_running_observer_stale` in the simulator,
 `observer_pause_keeps_stopped_instance_fresh.py` and `observer_restart_extends_fresh_route_to_stopped_instance.py`. The scripts fail on 0.4.0.

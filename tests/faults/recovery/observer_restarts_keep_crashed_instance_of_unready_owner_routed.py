@@ -6,13 +6,16 @@ Trigger: a checked instance crashes while its agent is in a crash loop and never
 restarts with its table every 17 s, as in a series of upgrades.
 Expected: from 32 s on, the observer gives no fresh route to the instance, like a server that has not restarted.
 Got: it does for as long as its restarts are under 25 s apart.
+--no-table deletes the observer's table at each restart.
 --control omits the observer's restarts.
 """
 
 # case: fixed K150
+# case: open-strict K150 -- --no-table
 
 import signal
 import socket
+import sys
 import time
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
@@ -32,6 +35,8 @@ with Fleet(5) as fleet:
         owner.start()
         if index % 7 == 0 and not IS_CONTROL:
             observer.kill(signal.SIGTERM)
+            if "--no-table" in sys.argv:
+                observer.table_path.unlink()
             observer.start()
         time.sleep(2.5)
         assert not owner.is_ready(), "the owner has become ready"
