@@ -6,7 +6,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 CASE_PATTERN = re.compile(
-    r"# case: (?P<state>fixed|open|open-strict)(?: (?P<cores>timed|exclusive))?(?: (?P<bug_id>[KU]\d+))?"
+    r"# case: (?P<state>fixed|open|open-strict)(?: (?P<cores>timed|exclusive|soak))?(?: (?P<bug_id>[KU]\d+))?"
     r"(?: -- (?P<arguments>.+))?"
 )
 
@@ -22,7 +22,7 @@ class Case:
     bug_id: str | None
 
     def format_id(self) -> str:
-        command = " ".join([str(self.script.relative_to(DIRECTORY)), *self.arguments])
+        command = " ".join([f"{self.script.parent.name}/{self.script.name}", *self.arguments])
         return f"{self.bug_id}:{command}" if self.bug_id else command
 
 
@@ -31,7 +31,7 @@ def parse_cases(script: Path) -> list[Case]:
     for line in re.findall(r"^# case\b.*", script.read_text(), re.MULTILINE):
         match = CASE_PATTERN.fullmatch(line)
         if not match:
-            raise ValueError(f"{script}: {line!r} is not `# case: STATE [timed|exclusive] [ID] [-- ARGUMENTS]`")
+            raise ValueError(f"{script}: {line!r} is not `# case: STATE [timed|exclusive|soak] [ID] [-- ARGUMENTS]`")
         arguments = tuple((match["arguments"] or "").split())
         cases.append(Case(script, arguments, match["state"], match["cores"], match["bug_id"]))
     if not cases:
@@ -41,4 +41,5 @@ def parse_cases(script: Path) -> list[Case]:
 
 def load_cases() -> list[Case]:
     scripts = sorted(script for script in DIRECTORY.glob("*/*.py") if script.parent.name != "support")
+    scripts += sorted(script for script in DIRECTORY.parent.glob("soak/*.py") if "\n# case:" in script.read_text())
     return [case for script in scripts for case in parse_cases(script)]

@@ -13,7 +13,7 @@ from cases import DIRECTORY, Case, load_cases
 
 REPOSITORY = DIRECTORY.parent.parent
 CASES = load_cases()
-TIMEOUT_S = 400
+TIMEOUT_S, SOAK_TIMEOUT_S = 400, 1800
 MAX_SETUP_ATTEMPTS = 3
 
 
@@ -30,6 +30,7 @@ MARKS = {
     None: [],
     "timed": [pytest.mark.timed],
     "exclusive": [pytest.mark.exclusive],
+    "soak": [pytest.mark.soak],
 }
 
 
@@ -46,7 +47,7 @@ def run_script(case: Case) -> subprocess.CompletedProcess[str]:
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
-        timeout=TIMEOUT_S,
+        timeout=SOAK_TIMEOUT_S if case.cores == "soak" else TIMEOUT_S,
     )
 
 
@@ -69,8 +70,7 @@ def test_promise_holds(case: Case, record_property) -> None:
 
 
 def test_every_open_bug_is_a_known_issue() -> None:
-    pages = [REPOSITORY / "README.md", *REPOSITORY.glob("docs/known-issues*.md")]
-    known_ids = {bug_id for page in pages for bug_id in re.findall(r"\b[KU]\d+", page.read_text())}
+    known_ids = set(re.findall(r"\b[KU]\d+", (REPOSITORY / "README.md").read_text()))
     assert [case.format_id() for case in CASES if case.state != "fixed" and case.bug_id not in known_ids] == []
 
 

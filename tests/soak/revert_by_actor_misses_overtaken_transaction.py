@@ -9,6 +9,8 @@ Expected: the revert routes all 1,500 instances again.
 Got: it undoes only the small write, and the app has no route.
 """
 
+# case: fixed soak K1031
+
 import http.client
 import json
 import random

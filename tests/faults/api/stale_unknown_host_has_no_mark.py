@@ -1,6 +1,6 @@
 """With stale=true, /v1/hosts answers a stale "unknown" with the same 404 as a fresh one.
 
-Promise: docs/api.md (stale=true gets the last known answer, with "stale": true); docs/known-issues.md, K69 (HTTP tells
+Promise: docs/api.md (stale=true gets the last known answer, with "stale": true); README.md, K69 (HTTP tells
 "unknown" from "absent").
 Trigger: a follower has lost its upstream, and a row with a new host is written meanwhile.
 Expected: the answer for that host differs from the fresh answer for a host that no row lists.

@@ -1,6 +1,6 @@
 """Each restart of an observer gives a crashed instance of an unready owner another 25 s as a fresh route.
 
-Promises: docs/known-issues.md (after 25 s without a write, an agent's routes are only last known), docs/health.md (a
+Promises: README.md (after 25 s without a write, an agent's routes are only last known), docs/health.md (a
 failed check ends the route), docs/concepts.md (a fresh answer's routes are running).
 Trigger: a checked instance crashes while its agent is in a crash loop and never becomes ready. One observer's agent
 restarts with its table every 17 s, as in a series of upgrades.
