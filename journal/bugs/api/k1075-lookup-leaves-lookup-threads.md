@@ -7,7 +7,7 @@
 **Cause.** The lookup threads handled only successful answers that they could build at once. For anything else the connection went to
 hyper on the request threads, and nothing brought it back.
 
-**Fix.** The lookup threads send the 503 of a route lookup themselves. A stale lookup of a host, and any that waits, is large or is invalid, runs through the router on the request threads with a
+**Fix.** The lookup threads send a 503 themselves. A lookup that waits, is large or is invalid runs through the router on the request threads with a
 duplicate of the socket, and the connection then continues where it was.
 
 **Rejected.** Running the router on the lookup threads would give the large lookups of their blocking pool the same raised priority.

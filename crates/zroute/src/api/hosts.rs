@@ -31,10 +31,15 @@ struct UnresolvedHost {
     stale: bool,
 }
 
-/// Writes the answer to `body` if the request needs no decoding, and the table can answer it.
-pub(super) fn try_write_host(state: &LookupState, host: &str, query: &str, body: &mut Vec<u8>) -> Option<StatusCode> {
+/// Writes the answer to `body` if the request needs no decoding.
+pub(super) fn try_write_host(
+    state: &LookupState,
+    host: &str,
+    query: &str,
+    body: &mut Vec<u8>,
+) -> Option<ApiResult<StatusCode>> {
     let is_plain = matches!(query, "" | "stale=false" | "stale=true") && !host.is_empty() && !host.contains(['%', '/']);
-    is_plain.then(|| write_host(state, host, query == "stale=true", body).ok())?
+    is_plain.then(|| write_host(state, host, query == "stale=true", body))
 }
 
 /// Returns the app whose rows list a host: an exact name first, and then the longest wildcard.

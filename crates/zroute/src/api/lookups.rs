@@ -58,7 +58,7 @@ pub(super) fn try_write_answer(state: &LookupState, target: &str, body: &mut Vec
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     match path.strip_prefix(routes::PATH_PREFIX) {
         Some(app) => routes::try_write_routes(state, app, query, body),
-        None => hosts::try_write_host(state, path.strip_prefix(hosts::PATH_PREFIX)?, query, body).map(Ok),
+        None => hosts::try_write_host(state, path.strip_prefix(hosts::PATH_PREFIX)?, query, body),
     }
 }
 

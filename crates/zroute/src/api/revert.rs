@@ -20,7 +20,7 @@ use super::error::{ApiError, ApiResult};
 use super::explain::convert_row;
 use super::history::parse_max_age_ms;
 use super::json::decode_health_settings;
-use super::write_client::{WriteClient, WriteHeaders, WriteParameters, parse_actor};
+use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
 use crate::agent::{Agent, Frame, OwnSnapshot};
 
@@ -175,7 +175,7 @@ fn parse_request(body: &[u8]) -> ApiResult<(Target, bool)> {
 }
 
 /// Writes this node's rows as they were at a version, in one transaction.
-#[utoipa::path(post, path = "/v1/revert", tag = "writes", params(WriteParameters, WriteHeaders), request_body = Revert,
+#[utoipa::path(post, path = "/v1/revert", tag = "writes", params(WriteParameters, WriteHeaders, OrderHeader), request_body = Revert,
     responses((status = 200, description = "The changes are durable, unless it is a dry run", body = RevertResult)))]
 pub(super) async fn revert_rows(
     State(api): State<Arc<ApiState>>,
