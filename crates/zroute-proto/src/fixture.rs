@@ -21,8 +21,8 @@ use crate::identity::dots::{DotSet, WriterId};
 use crate::identity::lineage::WriterRecord;
 use crate::link::{LinkSet, LocalView};
 use crate::network::{Channel, ConnectionId, Network};
-use crate::replicas::{ReplicaStore, SavedState};
-use crate::state::{Death, LifecycleState};
+use crate::replicas::{ReplicaStore, SavedState, StagedSlice};
+use crate::state::{Class, Death, LifecycleState};
 use crate::timers::{Time, millis};
 use crate::topology::Topology;
 use crate::wire::{Hello, LinkRecord, MapEntry, Message, Notice, OwnerHead, Padding};
@@ -191,6 +191,24 @@ impl Fixture {
     /// Adds the member `peer` of the region `far`, which counts as dead and has created [`WRITER`] without rows.
     pub(crate) fn add_peer(&mut self) -> OwnerIndex {
         self.add_named_peer("peer")
+    }
+
+    /// Adds a live and confirmed peer with `row_count` routes.
+    pub(crate) fn add_peer_with_rows(&mut self, row_count: usize) -> OwnerIndex {
+        let index = self.add_peer();
+        let Self { env, replicas, .. } = self;
+        replicas.mark_alive(env, index, START);
+        replicas.accept_head(env, index, create_head(0), START);
+        let (template, mut changes) = (create_changes("a"), ChangeSet::default());
+        let content = template.iter().next().unwrap().content;
+        (0..row_count).for_each(|number| changes.push(&Change::new(&number.to_string(), content)));
+        let header = TransactionHeader { change_count: row_count as u32, ..create_transaction(0).header };
+        replicas.queue_transaction(env, index, Transaction { header, changes: changes.share_encoding() }, Class::Bulk);
+        while replicas[index].is_partly_applied() {
+            let mut slice = StagedSlice::default();
+            while replicas.apply_next_staged(env, &mut slice) {}
+        }
+        index
     }
 
     pub(crate) fn add_named_peer(&mut self, node: &str) -> OwnerIndex {

@@ -220,6 +220,11 @@ impl Replica {
     pub(crate) fn clear(&mut self, store: &mut Store) {
         let ids = Vec::from_iter(store.iter_rows(self.index, |_| true).map(|row| row.id.to_owned()));
         ids.iter().for_each(|id| store.write_row(self.index, id, None));
+        self.forget_dots();
+    }
+
+    /// Like [`Self::clear`], but leaves the table's rows for the caller to delete.
+    pub(crate) fn forget_dots(&mut self) {
         self.history.clear();
         (self.digest, self.row_bytes, self.siblings, self.is_loading) = Default::default();
     }

@@ -124,7 +124,7 @@ impl Node {
         let liveness = self.detector.get_liveness(index);
         self.replicas.mark_dead(&mut self.env, index, liveness);
         if dead_for < retention && !self.topology[index].is_removed() {
-            self.replicas.cancel_purge(index);
+            self.replicas.cancel_purge(&mut self.env, index);
         }
         if liveness == Liveness::Unverified {
             return Some(NEVER);
@@ -144,7 +144,7 @@ impl Node {
             if !is_removed {
                 self.topology.remember_address(self.topology[index].record.address);
             }
-            self.replicas.purge_rows(&mut self.env, index);
+            self.replicas.start_purge(&mut self.env, index);
             self.env.timers.schedule(Timer::Contacts, self.env.now);
         }
         let expiry = if self.replicas[index].is_purged { retention.saturating_mul(2) } else { retention };
@@ -250,7 +250,7 @@ impl Node {
         let dead_for = self.detector.revise_death(self.env.now, index, entry.get_dead_time());
         // All nodes keep a member's rows for the same period after the last one saw it alive.
         if !self.topology[index].is_removed() && dead_for.is_some_and(|dead_for| dead_for < self.env.config.retention) {
-            self.replicas.cancel_purge(index);
+            self.replicas.cancel_purge(&mut self.env, index);
         }
     }
 

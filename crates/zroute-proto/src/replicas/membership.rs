@@ -207,6 +207,7 @@ impl ReplicaStore {
 
     /// Handles the return of an owner, which an answer after `valid_from` confirms.
     pub(crate) fn mark_alive(&mut self, env: &mut Environment, index: OwnerIndex, valid_from: Time) {
+        self.finish_purge(env, index);
         let member = &mut self.members[index];
         (member.liveness, member.is_purged) = (Liveness::Alive, false);
         member.replica.history.set_unlisted(false);
@@ -243,6 +244,11 @@ impl ReplicaStore {
     }
 
     pub(crate) fn purge_rows(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.finish_purge(env, index);
+        self.mark_purged(env, index);
+    }
+
+    pub(super) fn mark_purged(&mut self, env: &mut Environment, index: OwnerIndex) {
         let member = &mut self.members[index];
         (member.is_purged, member.confirmation) = (true, Confirmation::Needed);
         member.is_monotonic = false;
@@ -252,7 +258,8 @@ impl ReplicaStore {
     }
 
     /// Accepts rows of a purged owner again, because it has lived for longer than this node knew.
-    pub(crate) fn cancel_purge(&mut self, index: OwnerIndex) {
+    pub(crate) fn cancel_purge(&mut self, env: &mut Environment, index: OwnerIndex) {
+        self.finish_purge(env, index);
         self.member_revision += u64::from(std::mem::take(&mut self.members[index].is_purged));
     }
 
@@ -280,7 +287,12 @@ impl ReplicaStore {
         self.transfers.remove(index);
         self.replica_events.push_back(ReplicaEvent::Cleared(index));
         let member = &mut self.members[index];
-        member.replica.clear(&mut self.store);
+        if self.purging_owners.contains(&index) {
+            member.replica.forget_dots();
+            member.replica.is_loading = true;
+        } else {
+            member.replica.clear(&mut self.store);
+        }
         (member.quarantined, member.deferral, member.unfinished_merge) = (None, None, None);
         self.commit_rows(env, index);
     }

@@ -16,6 +16,7 @@ mod missing_stops;
 mod overflow;
 mod own_rows;
 mod owner_state;
+mod purge;
 mod recovery_copy;
 mod replies;
 #[cfg(test)]
@@ -126,6 +127,8 @@ pub(crate) struct ReplicaStore {
     sliced_owners: HashSet<OwnerIndex>,
     held: HeldTransactions,
     transfers: Transfers,
+    /// The purged owners that still have rows in the table.
+    purging_owners: Vec<OwnerIndex>,
     /// There is one at a time.
     standing_pass: Option<StandingPass>,
     replica_events: VecDeque<ReplicaEvent>,
@@ -180,6 +183,7 @@ impl ReplicaStore {
             sliced_owners: HashSet::default(),
             held: HeldTransactions::default(),
             transfers: Transfers::default(),
+            purging_owners: Vec::new(),
             standing_pass: None,
             replica_events: VecDeque::new(),
         };
@@ -262,7 +266,9 @@ impl ReplicaStore {
     /// Does one step of the table's deferred work. Returns whether more remains.
     pub(crate) fn run_maintenance(&mut self, env: &mut Environment) -> bool {
         self.publish_closed_gaps();
-        self.advance_standing_pass(env) | self.maintain_first_load(env) | self.store.table.run_maintenance()
+        (self.advance_standing_pass(env) || self.advance_purge(env))
+            | self.maintain_first_load(env)
+            | self.store.table.run_maintenance()
     }
 
     /// Saves an owner's replica, and shows the changes of its rows to lookups and watchers.

@@ -65,31 +65,15 @@ mod tests {
     use zroute_table::{OwnerVisibility, Standing};
 
     use super::*;
-    use crate::data::change::Change;
-    use crate::data::change_set::ChangeSet;
-    use crate::data::transaction::{Transaction, TransactionHeader};
-    use crate::fixture::{BOOT_ID, Fixture, START, create_changes, create_head, create_transaction};
-    use crate::replicas::StagedSlice;
-    use crate::state::Class;
+    use crate::fixture::{BOOT_ID, Fixture};
 
     /// K40.
     #[test]
     fn rows_of_a_rebooted_owner_are_hidden_at_once_and_unrouted_in_slices() {
         const ROW_COUNT: usize = 3 * STANDING_SLICE_ROWS;
         let mut fixture = Fixture::new();
-        let index = fixture.add_peer();
+        let index = fixture.add_peer_with_rows(ROW_COUNT);
         let Fixture { env, replicas, .. } = &mut fixture;
-        replicas.mark_alive(env, index, START);
-        replicas.accept_head(env, index, create_head(0), START);
-        let (template, mut changes) = (create_changes("a"), ChangeSet::default());
-        let content = template.iter().next().unwrap().content;
-        (0..ROW_COUNT).for_each(|number| changes.push(&Change::new(&number.to_string(), content)));
-        let header = TransactionHeader { change_count: ROW_COUNT as u32, ..create_transaction(0).header };
-        replicas.queue_transaction(env, index, Transaction { header, changes: changes.share_encoding() }, Class::Bulk);
-        while replicas[index].is_partly_applied() {
-            let mut slice = StagedSlice::default();
-            while replicas.apply_next_staged(env, &mut slice) {}
-        }
         assert_eq!(replicas[index].visibility.routes, OwnerVisibility::Routable);
 
         replicas.members[index].replica.history.set_live_boot_id(BOOT_ID + 1);

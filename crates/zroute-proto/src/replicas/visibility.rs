@@ -200,7 +200,8 @@ impl ReplicaStore {
         let member = &self.members[index];
         if member.is_muted || (member.is_unmute_pending && member.may_be_alive()) {
             self.store.table.mute_owner_hosts(index);
-        } else {
+        } else if !self.purging_owners.contains(&index) {
+            // A change visits all of the owner's hosts, which a purge is about to remove.
             self.store.table.set_owner_confirmed(index, member.is_monotonic || index == env.own_index);
         }
         // A routable member that stays so is the common case: it has issued a link record.
