@@ -21,6 +21,6 @@ and a load average of up to 85 on 32 cores, it took 2.4 s, above the script's li
 
 **Slices.** On 8 cores that step [exceeded the limit](../../measurements/k40-on-8-cores.md). The owner is hidden while its standings are outdated, so the pass now lists the rows that leave
 the routes, and commits 8,192 of them in each turn of the state machine. A last scan finds whatever has changed meanwhile, so no other input has to wait, and a merge leaves the standings to it.
-The two scans are still one step each. So are a purge, a move between regions, a merge, and standings that route rows again.
+The two scans are still one step each. So are a move between regions, a merge, and standings that route rows again.
 
 **Tests.** `rows_of_a_rebooted_owner_are_hidden_at_once_and_unrouted_in_slices`, `reboots_of_large_owners_are_applied_with_pauses_between_them`, and `tests/faults/capacity/reboot_of_a_region_stalls_every_agent.py`.
