@@ -8,7 +8,7 @@ Expected: 200, since no route has ended in the window.
 Got: 409 `route_removal` ("allows only 5 more") for 60 s, while all 100 instances stay routed.
 """
 
-# case: open K1037
+# case: fixed K1037
 
 import os
 import time

@@ -351,7 +351,8 @@ impl LocalWriter {
         if self.log.may_hold_failed_writes {
             self.refuse_queued_writes(cx, &WriteError::Disk(error.clone()));
         }
-        for Waiter { id, write, .. } in self.abandon_uncommitted_versions(cx, !error.is_incomplete) {
+        for Waiter { id, write, removal, .. } in self.abandon_uncommitted_versions(cx, !error.is_incomplete) {
+            self.route_removals.cancel_write(removal);
             self.unanswered_bytes -= write.count_bytes();
             self.log.may_hold_failed_writes = true;
             cx.env.events.push_back(Event::WriteDone { id, result: Err(WriteError::Disk(error.clone())) });

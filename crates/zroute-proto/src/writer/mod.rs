@@ -41,7 +41,7 @@ use self::recovery::Recovery;
 pub(crate) use self::recovery::RecoveryScope;
 use self::repeats::MemberLoss;
 use self::restores::Continuity;
-use self::route_removal::RouteRemovals;
+use self::route_removal::{CountedRemoval, RouteRemovals};
 use self::stall::StallState;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
@@ -68,6 +68,7 @@ struct QueuedWrite {
     options: WriteOptions,
     /// An abandoned log write may store it, so it can no longer be refused.
     is_admitted: bool,
+    removal: CountedRemoval,
 }
 
 /// A planned write that awaits its acknowledgement.
@@ -81,6 +82,7 @@ struct Waiter {
     /// Number of log writes that must have succeeded.
     log_write_count: u64,
     highest_version: u64,
+    removal: CountedRemoval,
 }
 
 impl Waiter {
@@ -182,7 +184,13 @@ impl LocalWriter {
         } else {
             self.predict_check_results(cx, &mut write);
             self.unanswered_bytes += write.count_bytes();
-            self.queue.push_back(QueuedWrite { id, write, options, is_admitted: false });
+            self.queue.push_back(QueuedWrite {
+                id,
+                write,
+                options,
+                is_admitted: false,
+                removal: CountedRemoval::default(),
+            });
             return cx.env.timers.schedule(Timer::Owner, cx.env.now);
         };
         cx.env.events.push_back(Event::WriteDone { id, result: Err(error) });
@@ -229,7 +237,8 @@ impl LocalWriter {
     /// Fails the writes that are not yet planned.
     fn refuse_queued_writes(&mut self, cx: &mut Context<'_>, error: &WriteError) {
         (self.plan, self.stall.blocked_writes) = Default::default();
-        for QueuedWrite { id, write, .. } in self.queue.drain(..) {
+        for QueuedWrite { id, write, removal, .. } in self.queue.drain(..) {
+            self.route_removals.cancel_write(removal);
             self.unanswered_bytes -= write.count_bytes();
             cx.env.events.push_back(Event::WriteDone { id, result: Err(error.clone()) });
         }

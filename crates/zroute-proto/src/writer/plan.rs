@@ -188,7 +188,7 @@ impl LocalWriter {
             if change_count >= MAX_ATOMIC_CHANGES {
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             }
-            let Some(queued) = self.queue.pop_front() else { return };
+            let Some(mut queued) = self.queue.pop_front() else { return };
             self.verdicts.has_delayed_queue = false;
             let changes = match &queued.write {
                 Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => changes,
@@ -213,7 +213,7 @@ impl LocalWriter {
                 self.queue.push_front(queued);
                 return cx.env.timers.schedule(Timer::Owner, cx.env.now);
             };
-            match self.admit_write(cx, &plan, &queued) {
+            match self.admit_write(cx, &plan, &mut queued) {
                 Ok(()) => self.accept_plan(cx, queued, plan),
                 Err(error) => self.refuse_write(cx, &queued, error),
             }
@@ -225,7 +225,7 @@ impl LocalWriter {
         cx.env.events.push_back(Event::WriteDone { id: queued.id, result: Err(error) });
     }
 
-    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, options, .. }: QueuedWrite) -> Waiter {
+    fn create_waiter(&self, cx: &Context<'_>, QueuedWrite { id, write, options, removal, .. }: QueuedWrite) -> Waiter {
         let (applied, committed) = (cx.replicas[cx.env.own_index].replica.get_seen(), self.get_committed_dots().into());
         let published_end = [applied, &committed, &self.log.unsynced_versions]
             .map(DotSet::get_version_end)
@@ -239,6 +239,7 @@ impl LocalWriter {
             versions: DotRange::default(),
             log_write_count,
             highest_version: published_end.saturating_sub(1),
+            removal,
         }
     }
 
@@ -486,7 +487,7 @@ impl LocalWriter {
     }
 
     /// Applies [`crate::Config::max_route_removal`] and the other limits. A drained node has no route to protect.
-    fn admit_write(&mut self, cx: &mut Context<'_>, plan: &Plan, queued: &QueuedWrite) -> Result<(), WriteError> {
+    fn admit_write(&mut self, cx: &mut Context<'_>, plan: &Plan, queued: &mut QueuedWrite) -> Result<(), WriteError> {
         if !self.has_expected_state(cx, queued) {
             return Err(WriteError::StateChanged);
         }
@@ -501,7 +502,7 @@ impl LocalWriter {
         let route_count = cx.replicas.get_own_table(cx.env).get_route_count(cx.env.own_index);
         self.route_removals.check_limit(cx.env.now, limit, plan.ended_route_count, route_count)?;
         self.admit_plan(cx, plan, false)?;
-        self.route_removals.record_write(cx.env.now, limit, plan.ended_route_count, route_count);
+        queued.removal = self.route_removals.record_write(cx.env.now, limit, plan.ended_route_count, route_count);
         Ok(())
     }
 

@@ -17,6 +17,13 @@ struct Bucket {
     route_count: usize,
 }
 
+/// What one write has added to [`RouteRemovals`]. The default is nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CountedRemoval {
+    bucket_end_time: Time,
+    ended_count: usize,
+}
+
 /// The routes that clients have ended recently.
 #[derive(Debug, Default)]
 pub(super) struct RouteRemovals(VecDeque<Bucket>);
@@ -41,13 +48,31 @@ impl RouteRemovals {
     }
 
     /// Counts an admitted write.
-    pub(super) fn record_write(&mut self, now: Time, limit: RouteRemovalLimit, ended_count: usize, route_count: usize) {
+    pub(super) fn record_write(
+        &mut self,
+        now: Time,
+        limit: RouteRemovalLimit,
+        ended_count: usize,
+        route_count: usize,
+    ) -> CountedRemoval {
         self.0.retain(|bucket| now < bucket.end_time + limit.window);
-        if let Some(bucket) = self.0.back_mut().filter(|bucket| now < bucket.end_time) {
-            bucket.ended_count += ended_count;
-            bucket.route_count = bucket.route_count.max(route_count);
-        } else {
-            self.0.push_back(Bucket { end_time: now + limit.window / BUCKET_COUNT, ended_count, route_count });
+        let bucket = match self.0.back_mut().filter(|bucket| now < bucket.end_time) {
+            Some(bucket) => bucket,
+            None => self.0.push_back_mut(Bucket {
+                end_time: now + limit.window / BUCKET_COUNT,
+                ended_count: 0,
+                route_count,
+            }),
+        };
+        bucket.ended_count += ended_count;
+        bucket.route_count = bucket.route_count.max(route_count);
+        CountedRemoval { bucket_end_time: bucket.end_time, ended_count }
+    }
+
+    /// Stops counting a write that has failed after its admission.
+    pub(super) fn cancel_write(&mut self, removal: CountedRemoval) {
+        if let Some(bucket) = self.0.iter_mut().find(|bucket| bucket.end_time == removal.bucket_end_time) {
+            bucket.ended_count = bucket.ended_count.saturating_sub(removal.ended_count);
         }
     }
 }

@@ -73,8 +73,8 @@ impl LocalWriter {
             let initial = RepeatedWrite { id: oldest.id, abandoned_count: 0, first_started_at: self.stall.started_at };
             self.stall.repeated_write.get_or_insert(initial).abandoned_count += 1;
         }
-        for Waiter { id, write, options, .. } in waiters.into_iter().rev() {
-            self.queue.push_front(QueuedWrite { id, write, options, is_admitted: true });
+        for Waiter { id, write, options, removal, .. } in waiters.into_iter().rev() {
+            self.queue.push_front(QueuedWrite { id, write, options, is_admitted: true, removal });
         }
         (self.plan, self.stall.is_abandoned) = (None, true);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
