@@ -15,3 +15,5 @@ the state and `schedstat` of the writing agent's threads every 10 ms. These are 
 
 **Answer.** The write waits for the agent's own pass, which unroutes one owner's 250,000 rows in a single step of 0.7 s of CPU time. With 23 agents on 8 cores,
 that thread gets a third of a core. The disk has no part in it. So the cause is in the agent: more cores only hide it.
+
+**Second question.** With that pass in slices, does the script hold on 8 cores? And do the scripts of K1010 and K1011 hold at their full sizes, which need tens of GiB?
