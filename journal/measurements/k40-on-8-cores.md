@@ -17,3 +17,6 @@ the state and `schedstat` of the writing agent's threads every 10 ms. These are 
 that thread gets a third of a core. The disk has no part in it. So the cause is in the agent: more cores only hide it.
 
 **Second question.** With that pass in slices, does the script hold on 8 cores? And do the scripts of K1010 and K1011 hold at their full sizes, which need tens of GiB?
+
+On 97fdb504 all hold. In three runs on 8 cores, the longest write took 0.45 to 0.52 s, of which the thread ran for 0.12 to 0.22 s. The scripts of K1010, also with `--heal`, and of K1011
+ran once each, on 16 other cores.
