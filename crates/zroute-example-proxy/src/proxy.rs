@@ -1,5 +1,7 @@
 //! Routing: find the app, wake it if it sleeps, pick an instance, forward the request, and try the next candidate if that fails.
 
+use std::collections::HashMap;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Either, Full, LengthLimitError, Limited};
@@ -9,7 +11,7 @@ use hyper::{Request, Response, StatusCode, Uri, Version};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use zroute_table::{HostMatch, LookupError, Reader, Route, Selection, State};
 
 use crate::headers::{get_app, get_host, remove_hop_by_hop_headers};
@@ -29,6 +31,9 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Time for which a request waits for one instance to start.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Interval at which a start is requested again while another side of the split takes the requests.
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Most idle connections kept per instance, and for how long.
 const MAX_IDLE_CONNECTIONS: usize = 512;
@@ -50,10 +55,18 @@ struct FailedInstances {
     starts: Vec<Route>,
 }
 
+/// The start of an instance whose app has other routes. All requests share it.
+struct BackgroundStart {
+    deadline: Instant,
+    retry_time: Instant,
+}
+
 pub(crate) struct Proxy {
     table: Reader,
     policy: Policy,
     client: Client<HttpConnector, Full<Bytes>>,
+    /// By node, id and version.
+    background_starts: Mutex<HashMap<(String, String, u64), BackgroundStart>>,
 }
 
 impl Proxy {
@@ -66,7 +79,7 @@ impl Proxy {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .build(connector);
-        Self { table, policy, client }
+        Self { table, policy, client, background_starts: Mutex::default() }
     }
 
     pub(crate) async fn handle_request(&self, request: Request<Incoming>) -> Response<Body> {
@@ -148,40 +161,26 @@ impl Proxy {
             Err(LookupError::Stale(Some(_))) => return pick_route(selection, failures),
             _ => {}
         }
-        // The other instances may stand in for a canary that is starting, but not the reverse.
-        let is_canary = side.split.is_some_and(|split| split.percent > 0);
-        self.wake_app(url, app, &side, if is_canary { selection } else { &side }, failures).await;
-        if selection.split.is_some() && pick_route(selection, failures)?.0.is_none() {
-            self.wake_app(url, app, selection, selection, failures).await;
+        if selection.split.is_some()
+            && let fallback @ (Some(_), _) = pick_route(selection, failures)?
+        {
+            let Some(instance) = self.pick_startable(app, &side, &[]) else { return Ok(fallback) };
+            let deadline = self.start_once(url, &instance);
+            // The other instances stand in for a canary that is starting, but the reverse would overload it.
+            if side.split.is_some_and(|split| split.percent == 0) {
+                let _ = timeout_at(deadline, self.wait_for_route(app, &side, &failures.routes)).await;
+            }
+            return pick_route(selection, failures);
         }
-        pick_route(selection, failures)
-    }
-
-    /// Starts an instance that `candidates` admits, if `app` has one, and waits until `awaited` admits a route.
-    async fn wake_app(
-        &self,
-        url: &str,
-        app: &str,
-        candidates: &Selection<'_>,
-        awaited: &Selection<'_>,
-        failures: &mut FailedInstances,
-    ) {
-        // With the app as the key, all proxies of a region choose the same instance.
-        let mut startable = candidates.with_startable().with_key(app).with_min_routes(0);
-        startable.avoid_overdue = false;
         while failures.starts.len() < MAX_ATTEMPTS
-            && let Ok((Some(instance), _)) =
-                self.check_staleness(self.table.pick_selected(app, &startable, 0, &failures.starts))
+            && let Some(instance) = (self.pick_startable(app, &side, &failures.starts))
+                .or_else(|| self.pick_startable(app, selection, &failures.starts))
         {
             // It may have refused this request because it was being suspended.
             failures.routes.retain(|route| (route.node(), route.id()) != (instance.node(), instance.id()));
             let start = async {
-                if instance.state == State::Suspended {
-                    let url = url.replace("{node}", instance.node()).replace("{id}", instance.id());
-                    let request = Request::post(url).body(Full::default()).ok()?;
-                    self.client.request(request).await.ok().filter(|response| response.status().is_success())?;
-                }
-                self.wait_for_route(app, awaited, &failures.routes).await;
+                request_start(&self.client, url, &instance).await?;
+                self.wait_for_route(app, selection, &failures.routes).await;
                 Some(())
             };
             if let Ok(Some(())) = timeout(START_TIMEOUT, start).await {
@@ -189,6 +188,31 @@ impl Proxy {
             }
             failures.starts.push(instance);
         }
+        pick_route(selection, failures)
+    }
+
+    /// Picks an instance that `selection` admits and that can be started.
+    fn pick_startable(&self, app: &str, selection: &Selection<'_>, excluded: &[Route]) -> Option<Route> {
+        // With the app as the key, all proxies of a region choose the same instance.
+        let mut startable = selection.with_startable().with_key(app).with_min_routes(0);
+        startable.avoid_overdue = false;
+        self.check_staleness(self.table.pick_selected(app, &startable, 0, excluded)).ok()?.0
+    }
+
+    /// Requests the start of `instance` in the background, unless that was done for this version of its row within
+    /// [`START_RETRY_INTERVAL`]. Returns the time until which requests may wait for it.
+    fn start_once(&self, url: &str, instance: &Route) -> Instant {
+        let (now, mut starts) = (Instant::now(), self.background_starts.lock().unwrap_or_else(PoisonError::into_inner));
+        let key = (instance.node().to_owned(), instance.id().to_owned(), instance.version);
+        let start = starts.entry(key).or_insert(BackgroundStart { deadline: now + START_TIMEOUT, retry_time: now });
+        let deadline = start.deadline;
+        if start.retry_time <= now {
+            start.retry_time = now + START_RETRY_INTERVAL;
+            starts.retain(|_, start| now < start.retry_time + START_RETRY_INTERVAL);
+            let (client, url, instance) = (self.client.clone(), url.to_owned(), *instance);
+            tokio::spawn(async move { timeout(START_TIMEOUT, request_start(&client, &url, &instance)).await });
+        }
+        deadline
     }
 
     /// Like [`Reader::wait_for_route_async`], but a route in `excluded` does not end the wait.
@@ -212,6 +236,16 @@ impl Proxy {
             Err(error) => Err(Failure(StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
         }
     }
+}
+
+/// Asks the orchestrator to start `instance`, unless it is starting. Returns `None` if that fails.
+async fn request_start(client: &Client<HttpConnector, Full<Bytes>>, url: &str, instance: &Route) -> Option<()> {
+    if instance.state == State::Suspended {
+        let url = url.replace("{node}", instance.node()).replace("{id}", instance.id());
+        let request = Request::post(url).body(Full::default()).ok()?;
+        client.request(request).await.ok().filter(|response| response.status().is_success())?;
+    }
+    Some(())
 }
 
 /// Reads the whole body of `request`, and prepares its headers for forwarding.

@@ -13,6 +13,9 @@ While a write to an intact log is outstanding the reply does not wait, so renewa
 **Options.** A check each second leaves a window, and wakes every idle agent. A `stat` on the protocol thread can block on the disk. Letting repeats wait for any pending
 checkpoint would block renewals on a stalled disk.
 
+**Regression.** The first version also gave 507 while a healthy disk was still rewriting a log that was behind the table, as after the loss of a disk with many rows.
+`largest_owner_is_served_merged_and_recovered_within_the_memory_bound` failed on that. Such a reply now waits for the rewrite, and takes its result.
+
 **Cost.** One `stat` and one change of threads for each repeated write.
 
 **Tests.** `repeated_stop_is_acknowledged_without_sync.py` and `repeated_write_is_acknowledged_without_log.py`.

@@ -71,6 +71,8 @@ pub(crate) struct Driver {
     pub(super) log_write_time: Option<Time>,
     /// The log held all committed rows durably when it was last written or checked.
     pub(super) has_durable_log: bool,
+    /// The versions and callbacks of repeated writes that wait for such a log. The API's permits bound these.
+    deferred_replies: Vec<(u64, WriteCallback)>,
     /// The highest id of a client's write that was submitted before the last log write began, and before the last
     /// successful one.
     logged_write_ids: (u64, u64),
@@ -113,6 +115,7 @@ impl Driver {
             page_cache: PageCache::default(),
             log_write_time: None,
             has_durable_log: false,
+            deferred_replies: Vec::new(),
             logged_write_ids: (0, 0),
             survey: None,
             member_log: MemberLog::default(),
@@ -408,6 +411,12 @@ impl Driver {
         if result.is_ok() {
             self.logged_write_ids.1 = self.logged_write_ids.0;
         }
+        if is_durable || result.is_err() {
+            for (version, report_result) in self.deferred_replies.drain(..) {
+                let result = result.clone().map(|()| version).map_err(WriteError::Disk);
+                self.agent.own_history.send_after_write(|| report_result(result));
+            }
+        }
         self.node.handle_log_result(self.get_time(), result);
     }
 
@@ -418,11 +427,17 @@ impl Driver {
     }
 
     /// Answers a write. One that only repeats rows has caused no log write, so the log thread first checks the file,
-    /// unless it is writing: that may stall, and checks the file too.
+    /// unless it is writing: that may stall, and checks the file too. A log that lacks the rows is first rewritten.
     fn answer_write(&mut self, id: WriteId, result: Result<u64, WriteError>) -> anyhow::Result<()> {
         let Some(report_result) = self.pending_writes.remove(&id) else { return Ok(()) };
-        let is_checked = self.has_durable_log && (id.0 <= self.logged_write_ids.1 || self.log_write_time.is_some());
+        let is_checked = id.0 <= self.logged_write_ids.1 || self.log_write_time.is_some();
         match result {
+            Ok(version) if !self.has_durable_log => {
+                self.deferred_replies.push((version, report_result));
+                if self.log_write_time.is_none() {
+                    self.node.require_log_rewrite();
+                }
+            }
             Ok(version) if !is_checked => {
                 let request = LogRequest::Acknowledge { version, report_result };
                 self.outputs.log_writes.send(request).ok().context("the log thread has ended")?;
