@@ -8,7 +8,7 @@ Got: 503 for 10 s, since the follower's answer is a stale conflict.
 --control runs the proxy on the upstream's table.
 """
 
-# case: open K1048
+# case: fixed K1048
 
 from connectors_support import get_address, start_backend
 from example_proxy import send_proxy_request, start_example_proxy

@@ -153,7 +153,6 @@ class Record:
     history_reads: list[HistoryRead] = field(default_factory=list)
     resumptions: list[Resumption] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    # The agents that have been started with a wrong wall clock, and when.
     errors: list[str] = field(default_factory=list)
 
 

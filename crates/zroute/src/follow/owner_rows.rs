@@ -137,6 +137,8 @@ impl OwnerRows {
     /// Lowers what lookups show of the owner to these values, and raises neither.
     pub(super) fn restrict_flags(&self, table: &mut Writer, visibility: OwnerVisibility, is_confirmed: bool) {
         table.set_owner_visibility(self.index, visibility.min(table.get_owner_visibility(self.index)));
-        table.set_owner_confirmed(self.index, is_confirmed && table.is_owner_confirmed(self.index));
+        if !is_confirmed && table.is_owner_confirmed(self.index) {
+            table.set_owner_confirmed(self.index, false);
+        }
     }
 }

@@ -174,7 +174,7 @@ impl Replica {
             Message::Regions(regions) => self.set_region_order(&regions)?,
             Message::Changes { head, rows } => self.handle_changes(now, head, Some(rows))?,
             Message::OmittedChanges(head) => self.handle_changes(now, head, None)?,
-            Message::Absent(id) => self.mark_absent(now, id),
+            Message::Absent(id) => self.handle_removal(now, id),
             Message::Page { owner, rows } => self.handle_page(owner, rows)?,
             Message::LastPage { head, rows, row_dots } => self.handle_last_page(now, head, rows, &row_dots)?,
             Message::Pong(time) => self.handle_pong(now, time.min(now))?,
@@ -237,6 +237,15 @@ impl Replica {
         owner.rows.restrict_flags(&mut self.table, OwnerVisibility::Hidden, false);
         self.unlisted_gaps.remove(&id);
         self.set_fetch(id, Fetch::Absent(now));
+    }
+
+    /// The upstream has known the owner, so it is not late: the owner's hosts and its gap end at once.
+    fn handle_removal(&mut self, now: Duration, id: NodeId) {
+        self.mark_absent(now, id);
+        let Some(owner) = self.owners.get(&id) else { return };
+        self.table.mute_owner_hosts(owner.rows.index);
+        self.table.set_owner_gap(owner.rows.index, false);
+        self.table.release_closed_gaps();
     }
 
     fn handle_changes(&mut self, now: Duration, head: Head, rows: Option<&[u8]>) -> anyhow::Result<()> {
@@ -329,6 +338,7 @@ impl Replica {
             |pending: &PendingOwner| matches!(pending.fetch, Fetch::Absent(time) if time + STOP_TIMEOUT <= now);
         for (id, _) in self.pending.extract_if(|_, pending| is_expired(pending)) {
             self.table.remove_owner(self.owners.remove(&id).expect("a pending owner is registered").rows.index);
+            self.table.release_closed_gaps();
         }
         for (id, pending) in &self.pending {
             if pending.valid_time + MASK_TIMEOUT <= now {
