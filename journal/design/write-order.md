@@ -18,5 +18,7 @@ Forgetting is always safe, because a position below the record's start refuses e
 of all rows, whose deletes the API does not know, and a restart, which begins at a random one of 2^62 positions. So nothing is stored, and no format changes.
 A client that reads the refusal has not given up, and repeats the write with the new position.
 
+A `suspended` row is startable, so it is recorded as a stop and refused like a start ([K1204](../bugs/api/k1204-ordered-suspend-undoes-later-delete.md)).
+
 **Cost.** Nothing is recorded until a request has the header. After that, a hash of each stopped id, and about 300 KiB. A client's first start, and its first after each of
 those events, takes two requests. A transaction with both a start and a stop is refused whole.

@@ -50,14 +50,14 @@ probes, and a fourth completes them to `100 Continue`.
 
 - A probe for every TCP write doubles the packets of the default loopback setup, and adds a tick of the timer to each write.
 - Probing only after another write of the same row needs a record of all rows, and a bound on when a request was sent, which a new connection does not give.
-- A queue for each row would spare other writes the wait for a probe, but would order a write only against later ones of the same row.
+- A queue for each row would spare other writes the wait for a probe, but would order a write only against later ones of the same row. Rejecting it was a mistake: see [K1200](k1200-distant-writer-delays-all-writes.md).
 
 ## An open connection
 
 The agent cannot know that a client has given up while it keeps the connection. [`Zroute-Order`](../../design/write-order.md) covers that.
 
 **Cost of both.** One `sock_diag` query for each write over loopback TCP. A write from elsewhere takes a round trip and about 2.5 ms more (a median of 2.9 ms against 0.4 ms over a veth pair, on a loaded machine), and later writes
-of all clients wait for that, for about 1 s at most. A client whose host acknowledges nothing in that time gets 408, also for a stop.
+of the same rows wait for that, for about 1 s at most. A client whose host acknowledges nothing in that time gets 408, also for a stop.
 
 **What remains.** A client or proxy that gives up, keeps the connection open and sends no `Zroute-Order` has two concurrent writes.
 

@@ -11,12 +11,14 @@ connection open and commits `running` above the acknowledged stop, so every serv
 --remote has the clients in another network namespace, with TLS, so the agent cannot inspect their sockets.
 --open has no loss. The agent is paused, and the client leaves the abandoned connection open and sends Zroute-Order. For
 every other instance, its stop is a delete.
+--open --no-order sends no Zroute-Order and no delete, so its two writes are concurrent.
 --control has no loss and no pause.
 """
 
 # case: fixed K57
 # case: fixed K57 -- --remote
 # case: fixed K57 -- --open
+# case: open K57 -- --open --no-order
 
 import contextlib
 import ctypes
@@ -33,11 +35,12 @@ from harness import API_PORT, IS_CONTROL, REQUEST_ERRORS, Fleet, report_result, 
 from tls_support import create_certificates, create_token_file
 
 LEAVES_OPEN, IS_REMOTE = "--open" in sys.argv, "--remote" in sys.argv
+IS_ORDERED = LEAVES_OPEN and "--no-order" not in sys.argv
 BATCH_SIZE, CLIENT_COUNT = (20, 1) if LEAVES_OPEN else (200, 12)
 TIMEOUT_S, DURATION_S = 0.15, 15 if LEAVES_OPEN or IS_CONTROL else 65
 REMOTE_API_IP, TOKEN = "10.7.0.1", "write-token-0123456789"
 open_connections, stop_versions = [], {}
-headers = {"Zroute-Order": "0"} if LEAVES_OPEN else {"Authorization": f"Bearer {TOKEN}"} if IS_REMOTE else {}
+headers = {"Zroute-Order": "0"} if IS_ORDERED else {"Authorization": f"Bearer {TOKEN}"} if IS_REMOTE else {}
 
 
 def send_row(instance_id, state):
@@ -49,14 +52,17 @@ def send_row(instance_id, state):
         connection = http.client.HTTPSConnection(REMOTE_API_IP, API_PORT, timeout=timeout_s, context=tls_context)
     else:
         connection = http.client.HTTPConnection(owner.ip, API_PORT, timeout=timeout_s)
-    is_delete = LEAVES_OPEN and state == "stopped" and len(stop_versions) % 2 == 1
+    is_delete = IS_ORDERED and state == "stopped" and len(stop_versions) % 2 == 1
     method, body = ("DELETE", None) if is_delete else ("PUT", json.dumps(row))
     try:
         connection.request(method, f"/v1/instances/{instance_id}", body, headers)
         response = connection.getresponse()
-        if LEAVES_OPEN:
+        if IS_ORDERED:
             headers["Zroute-Order"] = response.getheader("Zroute-Order", "0")
-            assert response.status == 200 or state == "running", f"a stop has got status {response.status}"
+        expected_statuses = [200] if LEAVES_OPEN else [200, 408]
+        if state == "running":
+            expected_statuses += [408, 409] if IS_ORDERED else [408]
+        assert response.status in expected_statuses, f"a write of {state} has got status {response.status}"
         return json.loads(response.read()).get("version")
     except REQUEST_ERRORS:
         return None

@@ -15,14 +15,11 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use futures_util::FutureExt;
-use futures_util::future::try_join;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::sync::{OwnedMutexGuard, Semaphore};
-use tokio::task::unconstrained;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::{ServerConfig, ServerConnection};
@@ -32,6 +29,7 @@ use super::error::{ApiError, ApiResult};
 use super::loopback_user::TcpClient;
 use super::permit_loan::PermitLoan;
 use super::resetting_socket::ResettingSocket;
+use super::submission_queue::{QueueEntry, SubmissionQueue, WriteScope};
 
 /// Probes send its prefix byte by byte. Only the fourth probe of one request completes it, as an interim response.
 const PROBE_TEXT: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
@@ -234,20 +232,22 @@ impl ClientConnection {
         }
     }
 
-    /// Locks `mutex`, unless the client has disconnected. Whatever it sends after disconnecting thus gets `mutex` later.
+    /// Locks the rows of `scope`, unless the client has disconnected. Whatever it sends after disconnecting thus locks them later.
     ///
-    /// It joins the queue of `mutex` and then probes, so the probes of all queued requests overlap.
-    pub(super) async fn lock_if_connected<T>(
+    /// It joins `queue` and then probes, so the probes of all queued requests overlap.
+    pub(super) async fn lock_if_connected<'a>(
         &self,
-        mutex: &Arc<tokio::sync::Mutex<T>>,
-    ) -> ApiResult<OwnedMutexGuard<T>> {
+        queue: &'a SubmissionQueue,
+        scope: WriteScope,
+    ) -> ApiResult<QueueEntry<'a>> {
         // The handler is dropped if the flush fails.
         while self.lock_state().has_unflushed_output {
             sleep(POLL_INTERVAL).await;
         }
-        // Without `unconstrained`, the first poll may yield before it has joined the queue.
-        let lock = unconstrained(mutex.clone().lock_owned()).map(Ok);
-        try_join(lock, self.check_connected()).await.map(|(guard, ())| guard)
+        let entry = queue.push_entry(scope);
+        self.check_connected().await?;
+        entry.wait_for_predecessors().await;
+        Ok(entry)
     }
 
     async fn check_connected(&self) -> ApiResult<()> {
@@ -322,6 +322,7 @@ impl AsyncWrite for ClientConnection {
 mod tests {
     use std::net::{Shutdown, TcpStream};
 
+    use futures_util::FutureExt;
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
@@ -361,7 +362,7 @@ mod tests {
         for (probe_count, interim_count) in [(1, 0), (3, 0), (4, 1), (9, 2)] {
             let (client, mut connection) = connect_remote_client().await;
             for _ in 0..probe_count {
-                connection.lock_if_connected(&Arc::<tokio::sync::Mutex<()>>::default()).await.unwrap();
+                connection.lock_if_connected(&SubmissionQueue::default(), WriteScope::All).await.unwrap();
             }
             connection.write_all(response.as_bytes()).await.unwrap();
             connection.shutdown().await.unwrap();
@@ -372,7 +373,7 @@ mod tests {
 
     #[tokio::test]
     async fn request_keeps_its_position_while_its_half_closed_client_is_probed() {
-        let mutex = Arc::new(tokio::sync::Mutex::new(()));
+        let queue = SubmissionQueue::default();
         let (half_closed_client, earlier) = connect_remote_client().await;
         let (_open_client, socket) = UnixStream::pair().unwrap();
         let later = ClientConnection::new(socket, None, Semaphore::new(0).into());
@@ -382,9 +383,16 @@ mod tests {
         let set_cork =
             |is_corked| rustix::net::sockopt::set_tcp_cork(earlier.lock_state().socket.get_descriptor(), is_corked);
         set_cork(true).unwrap();
-        let mut earlier_lock = Box::pin(earlier.lock_if_connected(&mutex));
+        let mut earlier_lock = Box::pin(earlier.lock_if_connected(&queue, WriteScope::Rows(vec![1])));
         assert!(earlier_lock.as_mut().now_or_never().is_none());
-        assert!(later.lock_if_connected(&mutex).now_or_never().is_none(), "a later request has overtaken the probe");
+        assert!(
+            later.lock_if_connected(&queue, WriteScope::Rows(vec![1])).now_or_never().is_none(),
+            "a later request has overtaken the probe"
+        );
+        assert!(
+            later.lock_if_connected(&queue, WriteScope::Rows(vec![2])).now_or_never().is_some(),
+            "a write of another row waits for the probe (K1200)"
+        );
         set_cork(false).unwrap();
         assert!(earlier_lock.await.is_ok());
     }

@@ -33,6 +33,7 @@ mod status;
 mod stop_metadata;
 mod stop_order;
 mod stream;
+mod submission_queue;
 mod watch;
 mod write_client;
 mod writes;
@@ -74,8 +75,7 @@ pub(crate) struct ApiState {
     dispatcher: DispatcherHandle,
     write_permits: Arc<Semaphore>,
     wait_permits: Arc<Semaphore>,
-    /// Locked from the check that a write's client is connected until the protocol has the write.
-    submission_lock: Arc<Mutex<()>>,
+    submission_queue: submission_queue::SubmissionQueue,
     stop_order: stop_order::StopOrder,
     /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
     revert_lock: RwLock<()>,
@@ -101,7 +101,7 @@ impl ApiState {
             dispatcher: dispatcher_handle,
             write_permits: Semaphore::new(writes::MAX_PENDING_WRITES as usize).into(),
             wait_permits: Semaphore::new(propagation::MAX_PENDING_WAITS).into(),
-            submission_lock: Arc::default(),
+            submission_queue: Default::default(),
             stop_order: Default::default(),
             revert_lock: RwLock::default(),
             follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),

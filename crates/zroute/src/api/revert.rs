@@ -20,6 +20,7 @@ use super::error::{ApiError, ApiResult};
 use super::explain::convert_row;
 use super::history::parse_max_age_ms;
 use super::json::decode_health_settings;
+use super::submission_queue::WriteScope;
 use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
 use crate::agent::{Agent, Frame, OwnSnapshot};
@@ -29,6 +30,7 @@ const MAX_LISTED_CHANGES: usize = 1000;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest time for which those attempts delay a new write, which could otherwise conflict with each of them.
+/// The probes of remote clients add to it.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
@@ -190,6 +192,8 @@ pub(super) async fn revert_rows(
     while is_conflict(&result) && Instant::now() < deadline {
         // With the timeout, the delays of concurrent reverts do not add up for one write.
         let guard = timeout(RETRY_INTERVAL, api.revert_lock.write()).await;
+        // Writes whose clients are still being probed precede the revert, so its snapshot must have them.
+        api.submission_queue.push_entry(WriteScope::All).wait_for_predecessors().await;
         let release_time = Instant::now() + MAX_WRITE_DELAY;
         let retries = async {
             loop {

@@ -32,16 +32,28 @@ pub(super) fn parse_position(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     })
 }
 
-/// Returns the hash of each id that `write` names, and whether it stops rather than starts it.
-fn iter_effects(write: &Write) -> impl Iterator<Item = (u64, bool)> {
+#[derive(PartialEq)]
+enum Effect {
+    Start,
+    /// It ends the route like a stop, but can undo another stop, because the row becomes startable.
+    Suspend,
+    Stop,
+}
+
+/// Returns the hash of each id that `write` names, and the effect on it.
+fn iter_effects(write: &Write) -> impl Iterator<Item = (u64, Effect)> {
     let (changes, drain) = match write {
         Write::Changes(changes) | Write::Replace(changes) | Write::Stop(changes) => (Some(changes), None),
-        Write::Drain(is_drained) => (None, Some((DRAIN_ID, *is_drained))),
+        Write::Drain(is_drained) => (None, Some((DRAIN_ID, if *is_drained { Effect::Stop } else { Effect::Start }))),
         Write::Mute { .. } | Write::BackupMute(_) => (None, None),
     };
     let rows = changes.into_iter().flat_map(|changes| changes.iter());
-    let rows = rows.map(|change| (change.id, change.content.is_none_or(|row| row.state > State::Running as u8)));
-    rows.chain(drain).map(|(id, is_stop)| (xxh3_64(id.as_bytes()), is_stop))
+    let rows = rows.map(|change| match change.content.map(|row| row.state) {
+        Some(state) if state <= State::Running as u8 => (change.id, Effect::Start),
+        Some(state) if state == State::Suspended as u8 => (change.id, Effect::Suspend),
+        _ => (change.id, Effect::Stop),
+    });
+    rows.chain(drain).map(|(id, effect)| (xxh3_64(id.as_bytes()), effect))
 }
 
 struct StopLog {
@@ -62,7 +74,8 @@ impl StopLog {
     fn may_undo_stop(&self, write: &Write, position: u64) -> bool {
         let is_known = (self.min_position..=self.position).contains(&position);
         let is_stopped_later = |id_hash| !is_known || self.stop_positions.get(&id_hash) > Some(&position);
-        position != self.position && iter_effects(write).any(|(id_hash, is_stop)| !is_stop && is_stopped_later(id_hash))
+        position != self.position
+            && iter_effects(write).any(|(id_hash, effect)| effect != Effect::Stop && is_stopped_later(id_hash))
     }
 
     fn record_stops(&mut self, write: &Write) {
@@ -71,7 +84,7 @@ impl StopLog {
             return self.forget_stops();
         }
         let next_position = self.position + 1;
-        for (id_hash, _) in iter_effects(write).filter(|(_, is_stop)| *is_stop) {
+        for (id_hash, _) in iter_effects(write).filter(|(_, effect)| *effect != Effect::Start) {
             if self.stop_positions.len() == MAX_RECORDED_STOPS {
                 return self.forget_stops();
             }
@@ -104,8 +117,8 @@ impl StopOrder {
         response.headers_mut().insert(ORDER_HEADER, self.get_position().into());
     }
 
-    /// Refuses `write` if it starts something that may have been stopped after `request_position`, and otherwise records it.
-    /// Calls must have the order of the submissions.
+    /// Refuses `write` if it starts or suspends something that may have been stopped after `request_position`, and otherwise records it.
+    /// Calls for the same row must have the order of the submissions.
     ///
     /// It advances `request_position`, so that a request that submits again does not conflict with itself.
     pub(super) fn admit_write(&self, write: &Write, request_position: Option<&AtomicU64>) -> ApiResult<()> {

@@ -21,6 +21,7 @@ use super::error::{ApiError, ApiResult};
 use super::parameters::Segment;
 use super::parse::{Form, parse_body};
 use super::stop_metadata::{has_stop_metadata, restore_stored_metadata};
+use super::submission_queue::WriteScope;
 use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters};
 use crate::agent::{Agent, MAX_SAMPLE_BYTES, ProtocolStopped, WRITE_REJECTION_REASONS};
 
@@ -194,10 +195,12 @@ pub(super) async fn submit_write(
         drop(write_permit);
         let _ = sender.send(result);
     };
-    if options.expected_state.is_none() {
+    let is_revert = options.expected_state.is_some();
+    if !is_revert {
         drop(api.revert_lock.read().await);
     }
-    let submission_guard = client.lock_if_connected(&api.submission_lock).await?;
+    let scope = if is_revert { WriteScope::All } else { WriteScope::from(&write) };
+    let submission_guard = client.lock_if_connected(&api.submission_queue, scope).await?;
     api.stop_order.admit_write(&write, position.as_deref())?;
     let request = WriteRequest { write, options: *options };
     agent.protocol.queue_command(|driver| driver.submit_write(request, Box::new(report_result))).await?;
