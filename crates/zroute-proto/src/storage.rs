@@ -10,9 +10,11 @@
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use zroute_table::{HOST_OVERHEAD_BYTES, MAX_ROWS};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zroute_table::{HOST_OVERHEAD_BYTES, MAX_ROWS, MetadataParts};
 
 use crate::data::change::Change;
+use crate::encoding::HashSet;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_LABEL_BYTES, MAX_OWNER_BYTES, MAX_OWNER_ROWS, MAX_ROW_HOSTS};
 
 /// Bytes of the table that a row takes besides its id, app and metadata.
@@ -61,15 +63,17 @@ impl Add for Usage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Charge {
     pub rows: Usage,
-    /// The sum of [`Change::estimate_host_bytes`]. It ignores that rows share hosts, since a rewrite can end that.
+    /// For an owner, the sum of [`Change::estimate_host_bytes`]. That ignores that rows share hosts, since a rewrite can
+    /// end it. A receiver counts [`DistinctHosts`], since an owner of 0.4.0 admits rows without that charge.
     pub host_bytes: usize,
 }
 
 impl Charge {
-    /// Sums the upserts among `changes`.
+    /// Sums the upserts among `changes` as a receiver does.
     pub(crate) fn sum_upserts<'a>(changes: impl Iterator<Item = Change<'a>>) -> Self {
+        let mut hosts = DistinctHosts::default();
         let mut host_bytes = 0;
-        let rows = Usage::sum_upserts(changes.inspect(|change| host_bytes += change.estimate_host_bytes()));
+        let rows = Usage::sum_upserts(changes.inspect(|change| host_bytes += hosts.insert_hosts(change)));
         Self { rows, host_bytes }
     }
 
@@ -100,6 +104,21 @@ impl From<Usage> for Charge {
     }
 }
 
+/// The hashes of pairs of app and host. The host index stores each pair once, however many rows list it.
+#[derive(Default)]
+pub(crate) struct DistinctHosts(HashSet<u64>);
+
+impl DistinctHosts {
+    /// Adds the hosts of `change`. Returns the part of [`Change::estimate_host_bytes`] for those that are new.
+    pub(crate) fn insert_hosts(&mut self, change: &Change<'_>) -> usize {
+        let Some(content) = change.content else { return 0 };
+        let parts = MetadataParts::split(content.metadata);
+        let app_hash = xxh3_64(content.app.as_bytes());
+        let new_hosts = parts.iter_hosts().filter(|host| self.0.insert(xxh3_64_with_seed(host.as_bytes(), app_hash)));
+        new_hosts.map(|host| 1 + host.len() + content.app.len() + HOST_OVERHEAD_BYTES).sum()
+    }
+}
+
 /// Who applies the limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -127,7 +146,7 @@ pub(crate) struct StorageBudget {
     /// The owner's [`Charge::host_bytes`].
     pub owner_host_bytes: usize,
     pub table_rows: usize,
-    /// The part of the table's file that is not free for reuse, with the host index at its charge.
+    /// The part of the table's file that is not free for reuse. For an owner, the host index counts at its charge.
     pub live_bytes: usize,
     pub max_table_rows: usize,
     pub max_table_bytes: usize,
@@ -324,6 +343,20 @@ mod tests {
         let full = budget.with_owner_usage(Charge { rows, host_bytes: 160 << 20 });
         assert_eq!(find_budget(full, Role::Owner, Charge { host_bytes: 1, ..Charge::default() }), Some("table space"));
         assert_eq!(find_budget(full, Role::Owner, Charge::default()), None);
+    }
+
+    /// K1222.
+    #[test]
+    fn receiver_charges_each_pair_of_app_and_host_once() {
+        let (template, mut metadata) = (crate::fixture::create_changes("a"), Vec::new());
+        MetadataParts::append_trailer(&mut metadata, ["a.test", "b.test"], []);
+        let content = template.iter().next().unwrap().content.unwrap();
+        let changes = [("1", "shop"), ("2", "shop"), ("3", "blog")].map(|(id, app)| {
+            Change::new(id, Some(crate::data::change::Content { app, metadata: &metadata, ..content }))
+        });
+        let row_host_bytes = changes[0].estimate_host_bytes();
+        assert!(row_host_bytes > 0);
+        assert_eq!(Charge::sum_upserts(changes.into_iter()).host_bytes, 2 * row_host_bytes);
     }
 
     #[test]

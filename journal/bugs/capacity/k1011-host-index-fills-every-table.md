@@ -7,7 +7,7 @@
 **Cause.** Admission omitted the host index, which then took all free space. The replay of the log indexed each slice's hosts before it stored the next slice,
 and any own row that did not fit ended the start (U10).
 
-**Fix.** Owners and receivers [charge](../../design/host-index-backlog.md) every host, and the index leaves an eighth of the file system free. The replay stores all rows
+**Fix.** Owners [charge](../../design/host-index-backlog.md) every host, receivers each distinct one, and the index leaves an eighth of the file system free. The replay stores all rows
 before any host. If they still do not fit, they move to private memory, as committed changes already did, and the replay's part of the table is freed for other owners.
 
 A page names its owner's rows and bytes, but not its hosts. A first load that exceeds a budget by its hosts is therefore deferred at that page, since restarting it would never end.

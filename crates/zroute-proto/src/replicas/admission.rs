@@ -134,6 +134,17 @@ impl ReplicaStore {
         budget.with_table_growth(self.estimate_admitted_growth())
     }
 
+    /// Like [`Self::get_storage_budget`], with the host index at its actual size. No owner's hosts take more than that.
+    #[inline]
+    pub(crate) fn get_receiver_budget(&self, env: &Environment, index: OwnerIndex) -> StorageBudget {
+        let (budget, table) = (self.get_storage_budget(env, index), &self.store.table);
+        StorageBudget {
+            owner_host_bytes: budget.owner_host_bytes.min(table.get_host_index_bytes()),
+            live_bytes: budget.live_bytes - table.get_unused_host_bytes(),
+            ..budget
+        }
+    }
+
     /// Adds to this node's `budget` the bytes that other owners may still write on a full table.
     pub(crate) fn reserve_unused_shares(&self, env: &Environment, budget: StorageBudget) -> StorageBudget {
         let other_owners = self.iter().filter(|member| member.index != env.own_index);
@@ -156,7 +167,8 @@ impl ReplicaStore {
         index: OwnerIndex,
         added: Charge,
     ) -> Option<&'static str> {
-        self.find_current_excess(self.get_storage_budget(env, index), Role::Receiver, added).map(|excess| excess.budget)
+        self.find_current_excess(self.get_receiver_budget(env, index), Role::Receiver, added)
+            .map(|excess| excess.budget)
     }
 }
 

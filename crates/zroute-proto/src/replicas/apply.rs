@@ -20,7 +20,7 @@ use crate::identity::dots::{DotRange, DotSet};
 use crate::identity::tombstones::Tombstones;
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_REPLICA_TOMBSTONES, MAX_VERSION_RANGES};
 use crate::state::Class;
-use crate::storage::{Charge, Usage};
+use crate::storage::{Charge, DistinctHosts, Usage};
 use crate::timers::{Timer, millis};
 
 /// Memory that a staged transaction takes besides its changes.
@@ -304,11 +304,15 @@ impl ReplicaStore {
     ) -> Option<&'static str> {
         let replica = &self.members[index].replica;
         let (mut added_rows, mut added_bytes, mut added_tombstones, mut host_bytes) = (0, 0, 0, 0);
+        let mut hosts = DistinctHosts::default();
         changes.visit_slices(|slice| {
             for change in ChangeIter(slice) {
                 let row = self.store.table.get_row(index, change.id);
                 let previous_host_bytes = row.map_or(0, |row| Change::from(row).estimate_host_bytes());
-                host_bytes += change.estimate_host_bytes().saturating_sub(previous_host_bytes);
+                let host_growth = change.estimate_host_bytes().saturating_sub(previous_host_bytes);
+                if host_growth > 0 {
+                    host_bytes += host_growth.min(hosts.insert_hosts(&change));
+                }
                 match (row, change.content) {
                     (None, None) => added_tombstones += 1,
                     (None, Some(_)) => (added_rows, added_bytes) = (added_rows + 1, added_bytes + change.count_bytes()),

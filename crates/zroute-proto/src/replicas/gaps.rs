@@ -21,10 +21,8 @@ impl ReplicaStore {
     #[inline]
     pub(super) fn update_gap(&mut self, index: OwnerIndex) {
         let member = &self.members[index];
-        let has_gap = member.lacks_earlier_changes()
-            && member.may_be_alive()
-            && member.shows_rows()
-            && !member.replica.is_drained();
+        // A drained owner has no routes, but its rows still claim their hosts.
+        let has_gap = member.lacks_earlier_changes() && member.may_be_alive() && member.shows_rows();
         self.store.table.set_owner_gap(index, has_gap);
     }
 

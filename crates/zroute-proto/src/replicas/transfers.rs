@@ -163,7 +163,7 @@ impl ReplicaStore {
     /// Returns whether an owner may grow by `growth` while the table also holds a backup of its rows.
     fn has_budget_for_backup(&self, env: &Environment, index: OwnerIndex, growth: Usage) -> bool {
         let backup = Usage { row_count: 0, byte_count: self.get_owner_usage(index).estimate_table_bytes() };
-        let budget = self.get_storage_budget(env, index).with_table_growth(backup);
+        let budget = self.get_receiver_budget(env, index).with_table_growth(backup);
         self.find_current_excess(budget, Role::Receiver, growth.into()).is_none()
     }
 

@@ -281,6 +281,20 @@ fn index_leaves_space_for_rows_and_takes_no_more_than_its_charge() {
     assert!((1..writer.get_owner_host_bytes(owners[0]) / 3).contains(&writer.get_unused_host_bytes()));
 }
 
+/// K1223.
+#[test]
+fn row_that_drops_a_host_keeps_its_other_hosts_without_space_for_the_index() {
+    let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+    write_hosts(&mut writer, owners[0], "a", "shop", &["shop.test", "old.example"]);
+    write_hosts(&mut writer, owners[0], "b", "landing", &["*.test"]);
+    writer.commit();
+    write_hosts(&mut writer, owners[0], "a", "shop", &["shop.test"]);
+    write_domain_rows(&mut writer, owners[0], "web", 1000);
+    writer.set_capacity_limit(Some(2 << 20));
+    writer.commit();
+    assert_eq!(["shop.test", "old.example"].map(|host| describe_answer(&reader, host)), ["shop", "stale (unknown)"]);
+}
+
 /// K1021.
 #[test]
 fn host_that_loses_its_row_in_a_gap_keeps_its_app_as_a_stale_answer() {

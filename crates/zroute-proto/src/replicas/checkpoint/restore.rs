@@ -72,7 +72,7 @@ impl ReplicaStore {
 
     /// Reserves the space for `added`, within the part of the table that is open to all owners. The fair shares stay free.
     fn reserve_restored_rows(&mut self, env: &Environment, added: Usage) -> Option<()> {
-        let budget = self.get_storage_budget(env, env.own_index);
+        let budget = self.get_receiver_budget(env, env.own_index);
         let budget = StorageBudget { owner: Usage::default(), member_count: MAX_OWNERS, ..budget };
         budget.find_excess(Role::Receiver, added).is_none().then_some(())?;
         let result = self.store.table.reserve(added.row_count, added.byte_count);

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) use self::{adoption::merge_changes, backlog::AppHosts, claims::ClaimKind};
 use self::{
     backlog::{Backlog, Batch, is_addition, list_first_changes},
-    claims::{Deltas, sum_deltas},
-    entries::{Entries, hash_key, publish_incompleteness},
+    claims::{Answer, Deltas, sum_deltas},
+    entries::{Entries, hash_key, load_answer, publish_incompleteness},
 };
 use super::{Writer, heap::Heap, rows::get_record_owner};
 use crate::{
@@ -154,25 +154,38 @@ impl Hosts {
         additions
     }
 
-    /// Reserves the largest entry and a slot for each host of `additions`. Returns whether the table has that space.
+    /// Reserves the largest entry and a slot for each host of `additions`. Returns whether the table has that space, or
+    /// none of them needs any.
     fn reserve_entries<'a>(
         &self,
         heap: &mut Heap,
-        additions: impl Iterator<Item = &'a AppHosts>,
+        mut additions: impl Iterator<Item = &'a AppHosts> + Clone,
         allowance: Allowance,
     ) -> bool {
-        let sizes = additions.flat_map(AppHosts::iter_keys).map(|key| HostHeader::new_conflict(key.len()));
+        let sizes = additions.clone().flat_map(AppHosts::iter_keys).map(|key| HostHeader::new_conflict(key.len()));
         let (host_count, word_count) = sizes
             .fold((0, 0), |(host_count, word_count), header| (host_count + 1, word_count + header.get_word_count()));
-        host_count == 0 || allowance.reserve(heap, word_count, self.entries.directory.get_growth_word_count(host_count))
+        host_count == 0
+            || allowance.reserve(heap, word_count, self.entries.directory.get_growth_word_count(host_count))
+            || !additions.any(|hosts| self.needs_new_entry(heap, hosts))
     }
 
-    /// Applies `batch`, so that each host changes once. Without space for its additions, those return to the backlog.
+    /// Returns whether the addition of `hosts` allocates an entry. One of the same app, or a conflict, changes in place.
+    fn needs_new_entry(&self, heap: &Heap, hosts: &AppHosts) -> bool {
+        hosts.iter_keys().any(|key| {
+            let answer = self.entries.find_entry(heap, key).map(|entry| load_answer(heap, entry));
+            answer.is_none_or(|answer| matches!(answer, Answer::App(app) if app.as_str() != hosts.get_app()))
+        })
+    }
+
+    /// Applies `batch`, so that each host changes once. Without space, the additions that need it return to the backlog.
     fn apply_batch(&mut self, heap: &mut Heap, mut batch: Batch, allowance: Allowance) {
         let additions = batch.iter().filter(|(_, deltas)| is_addition(*deltas)).map(|(hosts, _)| hosts);
         if !self.reserve_entries(heap, additions, allowance) {
-            let additions = batch.extract_if(.., |(_, deltas)| is_addition(*deltas));
-            additions.for_each(|(hosts, deltas)| self.backlog.add_change(hosts, deltas));
+            let additions = Vec::from_iter(
+                batch.extract_if(.., |(hosts, deltas)| is_addition(*deltas) && self.needs_new_entry(heap, hosts)),
+            );
+            additions.into_iter().for_each(|(hosts, deltas)| self.backlog.add_change(hosts, deltas));
         }
         if self.is_incomplete() {
             publish_incompleteness(heap, true);
@@ -247,8 +260,13 @@ impl Writer {
     /// Returns by how much that sum over all rows exceeds the size of the host index.
     #[inline]
     pub fn get_unused_host_bytes(&self) -> usize {
-        let word_count = self.hosts.entries.word_count + self.hosts.entries.directory.block.count;
-        self.rows.host_byte_count.saturating_sub(word_count * WORD_BYTES)
+        self.rows.host_byte_count.saturating_sub(self.get_host_index_bytes())
+    }
+
+    /// Returns the size of the host index's entries and directory.
+    #[inline]
+    pub fn get_host_index_bytes(&self) -> usize {
+        (self.hosts.entries.word_count + self.hosts.entries.directory.block.count) * WORD_BYTES
     }
 
     pub(super) fn load_claim_kind(&self, owner: OwnerIndex) -> Option<ClaimKind> {
