@@ -196,9 +196,17 @@ pub struct CheckpointWrite {
     pub completes_file: bool,
     pub(crate) author: Author,
     pub(crate) frame: FrameBuilder,
+    /// The table's size at the start of the file, which exceeds that of the rewrite before compression.
+    pub(crate) table_bytes: usize,
 }
 
 impl CheckpointWrite {
+    /// Estimates the size of the complete file, given that [`Self::encode`] has returned `encoded_bytes`.
+    pub fn estimate_file_bytes(&self, encoded_bytes: usize) -> u64 {
+        let compression_ratio = encoded_bytes as f64 / self.frame.count_bytes().max(1) as f64;
+        (self.table_bytes as f64 * compression_ratio.min(1.0)) as u64
+    }
+
     /// Returns the bytes of the frame. This compresses them, so call it on the thread that writes them.
     pub fn encode(&self) -> Vec<u8> {
         let records = append_fast_block(Vec::new(), &self.frame.records);
@@ -321,7 +329,7 @@ mod tests {
     fn encode_frame(version: u64, changes: &[u8]) -> Vec<u8> {
         let mut frame = FrameBuilder::default();
         frame.push_record(&Record::from_transaction(NodeId(3), WRITER.get_dot(version).into()), changes);
-        CheckpointWrite { starts_file: false, completes_file: false, author: AUTHOR, frame }.encode()
+        CheckpointWrite { starts_file: false, completes_file: false, author: AUTHOR, frame, table_bytes: 0 }.encode()
     }
 
     fn read_versions(file: &[u8]) -> Vec<u64> {

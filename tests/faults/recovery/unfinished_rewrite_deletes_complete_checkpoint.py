@@ -1,6 +1,6 @@
 """A rewrite that does not fit on the disk deletes the complete checkpoint, although the log does not need its space.
 
-Promise: docs/storage.md, "Checkpoint" (a complete one is deleted only for a newer complete one, or for the log).
+Promise: docs/storage.md, "Checkpoint" (a complete one is deleted only for a newer one that fits, or for the log).
 Trigger: a server has a complete checkpoint, and restarts with less free space than its size. It then reboots, and the
 owner of the rows loses its disk.
 Expected: the owner recovers all rows.

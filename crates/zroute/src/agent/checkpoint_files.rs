@@ -108,15 +108,28 @@ impl CheckpointFiles {
             && measure_free_bytes(path)? + self.earlier_bytes >= path.metadata()?.len() + 2 * added_bytes)
     }
 
+    /// Returns whether a file of `expected_bytes` would take at most half of the space if it replaced all files.
+    fn has_space_for_replacement(&self, path: &Path, expected_bytes: u64) -> io::Result<bool> {
+        let used_bytes = self.earlier_bytes + path.metadata()?.len();
+        Ok(self.measure_spare_bytes(path)?.is_some_and(|spare_bytes| expected_bytes <= (spare_bytes + used_bytes) / 2))
+    }
+
     /// Fails if the file at `path` must not grow by `added_bytes`, or if another program has deleted it.
     ///
-    /// The unfinished earlier files give way to it. The oldest gives way only to the log, unless it is too small to matter.
-    fn reserve_space(&mut self, path: &Path, added_bytes: u64) -> io::Result<()> {
+    /// The unfinished earlier files give way to it. The oldest is deleted only if the complete file, of about
+    /// `expected_bytes`, then fits, or if the log needs its space and it is large enough to matter.
+    fn reserve_space(&mut self, path: &Path, added_bytes: u64, expected_bytes: u64) -> io::Result<()> {
         if self.has_free_space(path, added_bytes)? {
             return Ok(());
         }
         if self.earlier_bytes > MIN_FREE_BYTES {
             self.delete_earlier_files(1)?;
+            if !self.keeps_oldest_file
+                && !self.has_free_space(path, added_bytes)?
+                && self.has_space_for_replacement(path, expected_bytes.max(path.metadata()?.len() + added_bytes))?
+            {
+                self.delete_earlier_files(0)?;
+            }
             if self.has_free_space(path, added_bytes)? {
                 return Ok(());
             }
@@ -141,7 +154,7 @@ impl CheckpointFiles {
             file => file.ok_or_else(|| io::Error::other("the previous write has failed"))?,
         };
         let bytes = write.encode();
-        self.reserve_space(&path, bytes.len() as u64)?;
+        self.reserve_space(&path, bytes.len() as u64, write.estimate_file_bytes(bytes.len()))?;
         file.write_all(&bytes)?;
         file.sync_data()?;
         // Only the next start reads the file.

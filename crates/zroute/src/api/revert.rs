@@ -61,7 +61,7 @@ impl Suffix {
         let mut to_version = if let Target::Version(version) = target { Some(*version) } else { None };
         // The time by which the last gap had ended, and that of the actor's first recorded change.
         let (mut gap_time_ms, mut actor_time_ms) = (None, None);
-        let mut now_ms = 0;
+        let mut now_ms = 0_i64;
         for (frame, follows_gap, period_ms) in snapshot.frames.iter_timed_frames() {
             let has_gap = HistoryEntries::new(&frame.records).any(|entry| matches!(entry, HistoryEntry::Gap { .. }));
             (highest_version, now_ms) = (frame.end.version, period_ms.end);
@@ -101,7 +101,7 @@ impl Suffix {
             )));
         }
         if let (Target::BeforeActor { actor, max_age_ms }, Some(gap_time_ms)) = (target, gap_time_ms) {
-            let get_age_ms = |time_ms| now_ms - time_ms;
+            let get_age_ms = |time_ms: i64| u64::try_from(now_ms - time_ms).unwrap_or(0);
             // An older change of the actor disproves `max_age_ms`.
             if get_age_ms(gap_time_ms) <= *max_age_ms
                 || actor_time_ms.is_some_and(|time_ms| get_age_ms(time_ms) > *max_age_ms)

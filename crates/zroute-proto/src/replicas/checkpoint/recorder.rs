@@ -95,6 +95,8 @@ struct FileProgress {
     unwritten_owners: Option<VecDeque<(OwnerIndex, NodeId)>>,
     rewritten_bytes: usize,
     changed_bytes: usize,
+    /// See [`CheckpointWrite::table_bytes`].
+    table_bytes: usize,
     started_at: Time,
     /// [`Recorder::clock_offset`] at that time.
     clock_offset: Duration,
@@ -272,7 +274,8 @@ impl Recorder {
         let (starts_file, completes_file) = (!self.file.is_created, self.is_rewrite_finished());
         self.file.unwritten_owners.take_if(|_| completes_file);
         (self.file.is_created, self.disk) = (true, DiskState::Writing);
-        CheckpointWrite { starts_file, completes_file, author: get_author(env), frame: self.frame.take_frame() }
+        let (frame, table_bytes) = (self.frame.take_frame(), self.file.table_bytes);
+        CheckpointWrite { starts_file, completes_file, author: get_author(env), frame, table_bytes }
     }
 
     /// Passes the frame to the driver if that is due. Returns when to try again.
@@ -353,17 +356,21 @@ impl ReplicaStore {
                 && (recorder.iter_last_copies())
                     .is_some_and(|mut copies| copies.all(|copy| self.find_copied_member(copy).is_some_and(is_stalled)))
         };
-        let (file, table) = (&recorder.file, &self.store.table);
+        let file = &recorder.file;
         match recorder.disk {
             DiskState::Failed(retry_at) => retry_at,
             _ if file.unwritten_owners.is_some() && !has_only_stalled_copies() => NEVER,
             _ => {
                 let clock_step = recorder.clock_offset.saturating_sub(file.clock_offset);
                 let renewal_interval = (env.config.retention / REWRITES_PER_RETENTION).saturating_sub(clock_step);
-                let outgrown_time = file.get_outgrown_time(env, table.get_live_bytes() + table.get_shared_bytes());
+                let outgrown_time = file.get_outgrown_time(env, self.count_table_bytes());
                 file.started_at.saturating_add(renewal_interval).min(outgrown_time)
             }
         }
+    }
+
+    fn count_table_bytes(&self) -> usize {
+        self.store.table.get_live_bytes() + self.store.table.get_shared_bytes()
     }
 
     fn begin_file(&self, env: &Environment, recorder: &mut Recorder) {
@@ -372,6 +379,7 @@ impl ReplicaStore {
         let unwritten_owners = Some(replicas.map(|replica| (replica.index, replica.owner)).collect());
         recorder.file = FileProgress {
             unwritten_owners,
+            table_bytes: self.count_table_bytes(),
             started_at: env.now,
             clock_offset: recorder.clock_offset,
             ..FileProgress::default()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use zroute_proto::HistoryEntries;
 
 use super::Segment;
-use super::frame::{BootTimes, Frame, FrameReader, RowState};
+use super::frame::{Frame, FrameReader, RowState};
 
 pub(crate) struct FrameSnapshot {
     pub(super) segments: [Segment; 2],
@@ -30,16 +30,26 @@ impl FrameSnapshot {
 
     /// Like [`Self::iter_frames`], with the period of each frame in milliseconds. The last ends at the snapshot's instant.
     ///
-    /// The clock counts only the time that has certainly passed, so none between the frames of two boots.
-    pub(crate) fn iter_timed_frames(&self) -> impl Iterator<Item = (Frame, bool, Range<u64>)> {
-        let (mut elapsed_ms, mut previous) = (0, None::<BootTimes>);
+    /// No time passes between the frames of two clocks, such as those of two boots. The frames of 0.4.0 have only the
+    /// wall clock, so their times can decrease.
+    pub(crate) fn iter_timed_frames(&self) -> impl Iterator<Item = (Frame, bool, Range<i64>)> {
+        let (mut elapsed_ms, mut offset_ms, mut previous_boot_id) = (0, 0, None);
         self.iter_frames().map(move |(frame, follows_gap)| {
-            let times = std::mem::replace(&mut previous, frame.boot_times).zip(frame.boot_times);
-            let times = times.filter(|(previous, times)| previous.boot_id == times.boot_id);
-            let start_ms =
-                elapsed_ms + times.map_or(0, |(previous, times)| times.start_ms.saturating_sub(previous.end_ms));
-            elapsed_ms = start_ms + frame.boot_times.map_or(0, |times| times.end_ms.saturating_sub(times.start_ms));
-            (frame, follows_gap, start_ms..elapsed_ms)
+            let (boot_id, period_ms) = read_period(&frame);
+            if previous_boot_id.replace(boot_id) != Some(boot_id) {
+                offset_ms = elapsed_ms - period_ms.start;
+            }
+            elapsed_ms = period_ms.end + offset_ms;
+            (frame, follows_gap, period_ms.start + offset_ms..elapsed_ms)
         })
     }
+}
+
+/// Returns the boot id of `frame` and its period on that boot's clock, or for a frame of 0.4.0 `None` and Unix times.
+fn read_period(frame: &Frame) -> (Option<u64>, Range<i64>) {
+    if let Some(times) = frame.boot_times {
+        return (Some(times.boot_id), times.start_ms as i64..times.end_ms as i64);
+    }
+    let end_ms = HistoryEntries::new(&frame.records).map(|entry| entry.get_time_ms()).max();
+    (None, frame.start_time_ms as i64..end_ms.unwrap_or(frame.start_time_ms) as i64)
 }
