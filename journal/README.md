@@ -77,6 +77,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [log-streaming](design/log-streaming.md) | Reading and writing the log in pages |
 | [health](design/health.md) | Leases and health checks |
 | [change-history](design/change-history.md) | The history, reverts, the removal limit and cursors |
+| [write-order](design/write-order.md) | The order of writes that a client has given up |
+| [host-index-backlog](design/host-index-backlog.md) | Bounds on the work, space and memory of the host index |
 | [route-table](design/route-table.md) | The table in shared memory |
 | [selection](design/selection.md) | Filters, and the order by key |
 | [followers](design/followers.md) | Read-only tables without the cluster key |

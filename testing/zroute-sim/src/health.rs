@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::history::Boot;
+use crate::host::MAX_STARVATION_DELAY;
 use crate::network::{LinkFaults, PathFaults};
 use crate::{HostIndex, Time};
 
@@ -116,6 +117,11 @@ pub(crate) struct HostHealth {
 }
 
 impl HostHealth {
+    /// Returns whether starvation or a pause can have kept the process from running at `time`.
+    pub(crate) fn can_be_delayed_at(&self, time: Time) -> bool {
+        time.saturating_sub(MAX_STARVATION_DELAY) <= self.starvation_end || time <= self.outage_end
+    }
+
     /// Returns the time from `start` to `now` on the monotonic clock of the host's process.
     pub(crate) fn measure_own_time(&self, start: Time, now: Time) -> Duration {
         let get_overlap = |period: &Range<Time>| period.end.min(now).saturating_sub(period.start.max(start));

@@ -21,7 +21,7 @@ const SLICE_DURATION: Duration = Duration::from_micros(200);
 /// A node that asks to run at once this many times in a row, without input, is in a busy loop.
 const MAX_BUSY_STEPS: u32 = 20_000;
 const MAX_INPUTS_PER_STEP: usize = 256;
-const MAX_STARVATION_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const MAX_STARVATION_DELAY: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Process {

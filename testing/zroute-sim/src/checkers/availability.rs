@@ -28,7 +28,7 @@ impl Checker for AvailabilityChecker {
                 }
                 continue;
             }
-            if view.is_expiry_pending {
+            if view.is_expiry_pending && health.can_be_delayed_at(view.fresh_until) {
                 continue;
             }
             if view.is_ready && view.last_renewal_time > health.long_outage_end {
