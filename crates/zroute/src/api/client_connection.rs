@@ -223,8 +223,11 @@ impl ClientConnection {
 
     /// Returns soon after the client has closed the connection.
     pub(super) async fn wait_until_closed(&self) {
-        if !self.has_input_ended() {
-            self.wait_for_end_of_input().await;
+        // A half-close usually follows its request at once, so the first intervals are short.
+        let mut interval = POLL_INTERVAL;
+        while !self.has_input_ended() {
+            interval = END_OF_INPUT_POLL_INTERVAL.min(4 * interval);
+            sleep(interval).await;
         }
         let mut probe = Probe::default();
         while matches!(self.lock_state().probe_client(&mut probe), Ok(Some(true) | None)) {
