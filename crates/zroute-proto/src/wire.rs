@@ -97,7 +97,7 @@ pub struct LinkRecord {
     pub region: String,
     /// Whether the node is where the region's other members are.
     pub region_distance: RegionDistance,
-    /// The fields that release 0.4.0 lacks. The first byte is [`Self::is_final`].
+    /// The fields that release 0.4.0 lacks. The first byte is `is_final`.
     pub unknown_fields: UnknownFields,
     /// Address for peers.
     pub address: SocketAddr,

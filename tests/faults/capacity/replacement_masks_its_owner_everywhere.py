@@ -8,7 +8,7 @@ Got: every receiver lists `over_budget` and masks n0 until sync has repeated the
 --control redeploys 90,000 rows, so that the rows before and the added ones total less than 312,500.
 """
 
-# case: fixed K44
+# case: fixed timed K44
 
 import sys
 

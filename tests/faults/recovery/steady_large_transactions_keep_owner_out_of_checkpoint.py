@@ -10,8 +10,8 @@ Got: it recovers none of those. Each transaction has discarded the copy in progr
 --control sends the same changes in transactions of 1,000.
 """
 
-# case: fixed K1003
-# case: fixed K1003 -- --restart
+# case: fixed timed K1003
+# case: fixed timed K1003 -- --restart
 
 import json
 import os

@@ -38,7 +38,7 @@ pub struct HistoryChange<'a> {
     pub time_ms: u64,
     /// The row's owner.
     pub owner: NodeId,
-    /// See [`Actor`]. A verdict and a change from a catch-up have none.
+    /// See [`crate::Actor`]. A verdict and a change from a catch-up have none.
     pub actor: Option<&'a str>,
     /// The row's id.
     pub id: &'a str,
