@@ -55,6 +55,13 @@ struct FailedInstances {
     starts: Vec<Route>,
 }
 
+impl FailedInstances {
+    /// Lets the request try `instance` again after its start. It may have failed because it was being suspended.
+    fn remove_route(&mut self, instance: &Route) {
+        self.routes.retain(|route| (route.node(), route.id()) != (instance.node(), instance.id()));
+    }
+}
+
 /// The start of an instance whose app has other routes. All requests share it.
 struct BackgroundStart {
     deadline: Instant,
@@ -164,8 +171,8 @@ impl Proxy {
         if selection.split.is_some()
             && let fallback @ (Some(_), _) = pick_route(selection, failures)?
         {
-            let Some(instance) = self.pick_startable(app, &side, &[]) else { return Ok(fallback) };
-            let deadline = self.start_once(url, &instance);
+            let Some((instance, deadline)) = self.start_side(url, app, &side) else { return Ok(fallback) };
+            failures.remove_route(&instance);
             // The other instances stand in for a canary that is starting, but the reverse would overload it.
             if side.split.is_some_and(|split| split.percent == 0) {
                 let _ = timeout_at(deadline, self.wait_for_route(app, &side, &failures.routes)).await;
@@ -176,8 +183,7 @@ impl Proxy {
             && let Some(instance) = (self.pick_startable(app, &side, &failures.starts))
                 .or_else(|| self.pick_startable(app, selection, &failures.starts))
         {
-            // It may have refused this request because it was being suspended.
-            failures.routes.retain(|route| (route.node(), route.id()) != (instance.node(), instance.id()));
+            failures.remove_route(&instance);
             let start = async {
                 request_start(&self.client, url, &instance).await?;
                 self.wait_for_route(app, selection, &failures.routes).await;
@@ -197,6 +203,20 @@ impl Proxy {
         let mut startable = selection.with_startable().with_key(app).with_min_routes(0);
         startable.avoid_overdue = false;
         self.check_staleness(self.table.pick_selected(app, &startable, 0, excluded)).ok()?.0
+    }
+
+    /// Starts the first instance of `side` whose start has not timed out. Returns it with the result of [`Self::start_once`].
+    fn start_side(&self, url: &str, app: &str, side: &Selection<'_>) -> Option<(Route, Instant)> {
+        let mut timed_out = Vec::new();
+        while timed_out.len() < MAX_ATTEMPTS {
+            let instance = self.pick_startable(app, side, &timed_out)?;
+            let deadline = self.start_once(url, &instance);
+            if Instant::now() < deadline {
+                return Some((instance, deadline));
+            }
+            timed_out.push(instance);
+        }
+        None
     }
 
     /// Requests the start of `instance` in the background, unless that was done for this version of its row within

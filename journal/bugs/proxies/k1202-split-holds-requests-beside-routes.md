@@ -10,6 +10,6 @@
 
 **Rejected.** Never waiting sends all requests to the canary while the main release boots.
 
-**Cost.** A lock for each request whose side has no route. Such a start tries one instance, and is repeated once a minute.
+**Cost.** A lock for each request whose side has no route. Such a start is repeated once a minute.
 
 **Tests.** `canary_request_waits_for_orchestrator.py`, also with `--hang`, and `starting_row_delays_requests_to_promoted_release.py`.
