@@ -68,3 +68,19 @@ An idle machine then took 22:15, with 10 busy cores on average.
 | The seeds took 154 s behind the fault scripts, and the package 30 s alone | All seeds run beside the package, on 30 cores |
 
 Running the simulator at idle priority on all cores would save about 40 s more. It was not tried, because busy sibling threads slow the tests that have deadlines.
+
+## On 8 cores
+
+With under 24 cores every group ran in turn, which took 69 minutes for 256 core-minutes, and [K40 failed](../measurements/k40-on-8-cores.md).
+
+| Option | Result |
+| --- | --- |
+| An archive of compiled dependencies, and concurrent builds | Chosen. With cached releases too, the builds take 5:28. They and the linters took 22 minutes |
+| A persistent target directory instead | Not tried. It needs a lock between runs, and puts the programs in a home directory that the tests' other users cannot read |
+| The simulator, clippy, rustdoc and `cargo install` under `SCHED_IDLE`, beside the tests | Chosen. Their 5,500 s of CPU time ended two minutes before the fault scripts. Those took 627 s for 651 tests, against 532 s before this release's cases |
+| Fuzzing at idle priority too | Rejected. It runs for a fixed time, so it would try fewer inputs |
+| The three groups of tests at once | Not tried. Beside other builds, `proxy-traffic` and K44 missed their limits |
+| Moving K40 to a larger machine | Not needed, since its cause was in the agent |
+
+A run of d9e69974 on a clean clone with warm caches took 42:50, with about 130 more fault cases and the upgrade from 0.4.0. Its tests passed. Only the saving of the archive failed,
+because it ran beside the package's build, which changed the directory. It now runs last. No run with cold caches was timed on an idle machine; they add about 50 core-minutes.

@@ -15,6 +15,7 @@ Got: the request threads serve the first, so its lookups wait behind the listing
 # case: fixed K1075 -- --large
 
 import collections
+import contextlib
 import http.client
 import os
 import socket
@@ -31,7 +32,9 @@ LISTING_CLIENT_COUNT, ROW_COUNT = 64, 10_000
 def read_cpu_ms() -> collections.Counter[str]:
     cpu_ms: collections.Counter[str] = collections.Counter()
     for task in Path(f"/proc/{agent.process.pid}/task").iterdir():
-        cpu_ms[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0]) // 1_000_000
+        # An agent has threads that end within milliseconds.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            cpu_ms[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0]) // 1_000_000
     return cpu_ms
 
 
