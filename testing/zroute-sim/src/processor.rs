@@ -100,7 +100,7 @@ impl Processor {
         for work in Work::iter().filter(|work| counts[*work] > 0) {
             let time = work.get_cost() * counts[work] as u32;
             let time = match work {
-                Work::Change => time.mul_f64(self.change_factor),
+                Work::Change | Work::Duplicate => time.mul_f64(self.change_factor),
                 _ if work.grows_with_members() => time.mul_f64(self.member_factor),
                 _ => time,
             };

@@ -25,6 +25,8 @@ pub(crate) enum Work {
     SentPacket,
     /// Validating, forwarding and applying one change, or merging one entry of a snapshot.
     Change,
+    /// Restoring and recognizing a flooded item that the node has already.
+    Duplicate,
     /// A flooded link record. Their rate is bounded in a fleet of any size.
     Notice,
     /// The members of one region in a heartbeat packet.
@@ -54,6 +56,7 @@ impl Work {
             Self::ReceivedPacket => 3000,
             Self::SentPacket => 5000,
             Self::Change => 2200,
+            Self::Duplicate => 700,
             Self::HeartbeatSection => 1700,
             Self::HeartbeatByte => 45,
             Self::Notice | Self::LinkRecord => 5000,
@@ -97,6 +100,7 @@ impl WorkCounts {
         for counter in node.get_counters() {
             let work = match counter.name {
                 "applied_changes" | "merged_entries" => Work::Change,
+                "duplicate_items" => Work::Duplicate,
                 "served_snapshots" => Work::ServedSnapshot,
                 "merged_snapshots" => Work::MergedSnapshot,
                 _ => continue,

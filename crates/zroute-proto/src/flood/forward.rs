@@ -15,7 +15,7 @@ use crate::data::label::NodeId;
 use crate::data::transaction::Transaction;
 use crate::environment::Environment;
 use crate::limits::MAX_LIVE_ITEM_BYTES;
-use crate::link::{BatchedTransaction, Direction, Link, get_flush_timer};
+use crate::link::{BatchedTransaction, Direction, get_flush_timer};
 use crate::network::{Channel, ConnectionId};
 use crate::state::{Class, Priority};
 use crate::timers::millis;
@@ -121,31 +121,13 @@ impl Flooder {
     }
 
     /// Returns the priority of a valid live transaction, and records it if it is a stop.
-    fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
+    pub(super) fn classify_live_transaction(&mut self, transaction: &Transaction, origin: OwnerIndex) -> Priority {
         let priority = Priority::from_transaction(transaction);
         if let Priority::Stop(_) = priority {
             let dots = transaction.header.get_dots();
             self.live_stops.push((origin, dots.writer.get_dot(dots.end - 1)));
         }
         priority
-    }
-
-    /// Forwards a valid live transaction that sync has delivered first, if it is a stop. Under overload the neighbors'
-    /// fetches are slow. It cannot circulate, since it goes up only from below, and otherwise only down.
-    pub(super) fn forward_merged_stop(
-        &mut self,
-        cx: &mut Context<'_>,
-        transaction: &Transaction,
-        item: &Bytes,
-        origin: OwnerIndex,
-        source: ConnectionId,
-    ) {
-        if let priority @ Priority::Stop(_) = self.classify_live_transaction(transaction, origin) {
-            let mut path = Path::new(cx, Class::Live, Some(origin), Some(source));
-            path.is_down_only = cx.links.get(source).and_then(Link::get_direction) != Some(Direction::Down);
-            let route = Route::new(cx, path);
-            self.batch_transaction(cx, item, priority, Omissions::default(), origin, &route);
-        }
     }
 
     fn batch_transaction(
@@ -167,7 +149,7 @@ impl Flooder {
     /// Passes a forwarded item to the standby links that are in use, and keeps it for replays.
     fn retain_live_item(&mut self, cx: &mut Context<'_>, item: &Bytes, priority: Priority, path: &Path) {
         let is_outbound = path.is_outbound();
-        if is_for_standby(item) && !path.is_down_only {
+        if is_for_standby(item) {
             cx.links.queue_for_subscribers(cx.env, path.source, item, priority);
             if is_outbound {
                 cx.links.queue_for_providers(cx.env, priority, || add_adoption_prefix(item));

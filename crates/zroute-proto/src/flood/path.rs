@@ -28,7 +28,6 @@ pub(super) struct Path {
     /// The item's origin is in this node's region.
     pub is_regional: bool,
     pub is_from_above: bool,
-    pub is_down_only: bool,
     class: Class,
     pub source: Option<ConnectionId>,
     origin_segment: Option<SegmentId>,
@@ -86,7 +85,6 @@ impl Path {
             is_regional: origin.is_some_and(|origin| is_regional(cx, origin)),
             is_from_above: source_peer.is_some_and(|peer| peer.direction == Direction::Up && peer.root == root)
                 || source.is_some_and(|source| cx.links.get_standby().is_provider(source)),
-            is_down_only: false,
             class,
             source,
             origin_segment: origin.and_then(|origin| cx.topology.get_graph().get_known_segment(origin)),
@@ -132,7 +130,7 @@ impl Path {
 
     /// Returns whether the item is on its way out of its origin's region.
     pub(super) fn is_outbound(&self) -> bool {
-        self.is_regional && !self.is_from_above && !self.is_down_only
+        self.is_regional && !self.is_from_above
     }
 
     pub(super) fn is_primary(&self, connection: ConnectionId, link: &Link) -> bool {
@@ -155,7 +153,6 @@ impl Path {
         let peer = link.peer.as_ref().filter(|peer| peer.is_joined)?;
         let is_bulk = self.class == Class::Bulk;
         let is_primary = match (peer.direction, self.topology) {
-            (Direction::Up | Direction::Across, _) if self.is_down_only => return None,
             (_, FloodingTopology::Uniform) => true,
             (Direction::Across, _) if self.relay_links.as_ref().is_some_and(|links| links.contains(&connection)) => {
                 true

@@ -93,7 +93,8 @@ impl Flooder {
         if self.detect_duplicate(cx, index, &header, item) {
             match (!is_staged || !sealed.needs_streaming()).then(|| sealed.validate()) {
                 Some(Ok(transaction)) if !is_staged && !is_quarantined(cx, index, &header) => {
-                    self.forward_merged_stop(cx, &transaction, item, index, connection)
+                    // A stop counts toward its owner's summary, although sync has delivered it first.
+                    self.classify_live_transaction(&transaction, index);
                 }
                 Some(Err(error)) => cx.env.reject(Some(header.owner), error, item),
                 Some(Ok(_)) => {}

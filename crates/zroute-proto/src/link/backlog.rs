@@ -20,7 +20,7 @@ const MAX_URGENT_DELAY: Duration = millis(1000);
 /// An overrun outlasts its backlog by the time that draining that has taken, up to this. Sync costs far more than the live
 /// items that it replaces, so only a node that can hardly read its socket gains from a long one.
 const MAX_OVERRUN_EXTENSION: Duration = millis(10_000);
-/// Sync yields to live input that is about to be discarded. With shorter waits it is what delivers the shed transactions.
+/// The checkpoint yields to live input that is about to be discarded.
 const LATE_INPUT_DELAY: Duration = FLOOD_GRACE;
 
 #[derive(Debug, Default)]

@@ -6,6 +6,9 @@ use super::Node;
 use crate::checkpoint::{CheckpointWrite, Frame};
 use crate::timers::{Time, Timer};
 
+/// While live input is about to be discarded, the checkpoint advances only at this interval.
+const YIELDING_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Node {
     /// Returns whether the table lacks replicas that the checkpoint may have. Otherwise the driver need not read that.
     /// If it still does after [`Self::start_checkpoint`], the table could not grow, and the driver must keep those files.
@@ -45,7 +48,9 @@ impl Node {
 
     pub(super) fn advance_checkpoint(&mut self) {
         self.env.timers.schedule(Timer::Checkpoint, self.replicas.get_checkpoint_slice_time());
-        if self.yields_to_input(Timer::Checkpoint) || !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
+        let is_yielding = self.links.is_input_late()
+            && self.env.now < self.env.timers.get_last_run_time(Timer::Checkpoint) + YIELDING_INTERVAL;
+        if is_yielding || !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
             return;
         }
         let (now, is_fresh) = (self.env.now, self.get_state().is_fresh());

@@ -48,8 +48,9 @@ const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(60);
 /// A death is noticed this much later at most, which leaves it within its bound.
 const MAX_PASS_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A task that yields to late input still runs at this interval.
-const YIELDING_TASK_INTERVAL: Duration = Duration::from_millis(1000);
+/// A step merges and serves one more slice for this many live changes. An overloaded node takes few, long steps, and
+/// sync delivers what its links have shed.
+const LIVE_CHANGES_PER_SYNC_SLICE: u64 = 250;
 
 /// One member of the fleet.
 pub struct Node {
@@ -84,7 +85,7 @@ impl Node {
         }
         // Forwarding precedes all other work, since every node below this one waits for it.
         self.links.flush_live_items(&mut self.env, network);
-        self.apply_live_transactions();
+        let sync_slice_count = 1 + self.apply_live_transactions() / LIVE_CHANGES_PER_SYNC_SLICE;
         self.check_stops();
         self.with_flooder(|flooder, cx| flooder.update_row_requests(cx, initial_state));
         self.run_link_timers(network);
@@ -107,9 +108,11 @@ impl Node {
         self.run_flooder(Timer::BulkRequests, Flooder::request_offered_items);
         self.run_flooder(Timer::BulkExpiry, Flooder::remove_expired_bulk_items);
         self.run_if_due(Timer::Staged, Self::apply_staged_slice);
-        self.run_sync(Timer::Merge, Synchronizer::merge_next_slice);
+        (0..sync_slice_count).for_each(|_| self.run_sync(Timer::Merge, Synchronizer::merge_next_slice));
         self.run_if_due(Timer::HeldTransactions, |node| node.replicas.run_hold_timers(&mut node.env));
-        self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
+        for _ in 0..sync_slice_count {
+            self.run_sync(Timer::Serve, |sync, cx| sync.serve_fetch_requests(cx, network));
+        }
         self.run_if_due(Timer::Owner, |node| node.with_writer(LocalWriter::advance));
         self.publish_readiness();
         self.advance_leave();
@@ -133,15 +136,8 @@ impl Node {
         self.env.events.pop_front()
     }
 
-    /// Returns whether a task waits for the live input. Sync would cost many times as much to replace what that loses.
-    fn yields_to_input(&self, timer: Timer) -> bool {
-        matches!(timer, Timer::Fetch | Timer::Merge | Timer::Serve | Timer::Checkpoint)
-            && self.links.is_input_late()
-            && self.env.now < self.env.timers.get_last_run_time(timer) + YIELDING_TASK_INTERVAL
-    }
-
     fn run_if_due(&mut self, timer: Timer, task: impl FnOnce(&mut Self)) {
-        if !self.yields_to_input(timer) && self.env.timers.take_due(timer, self.env.now) {
+        if self.env.timers.take_due(timer, self.env.now) {
             task(self);
             self.dispatch_events();
         }
@@ -176,13 +172,16 @@ impl Node {
         self.dispatch_events();
     }
 
-    fn apply_live_transactions(&mut self) {
+    /// Returns the number of changes.
+    fn apply_live_transactions(&mut self) -> u64 {
+        let previous_count = self.env.counters.applied_changes;
         if self.replicas.prepare_live() {
             while self.replicas.apply_next_live(&mut self.env) {
                 self.dispatch_events();
             }
             self.dispatch_events();
         }
+        self.env.counters.applied_changes - previous_count
     }
 
     fn apply_staged_slice(&mut self) {

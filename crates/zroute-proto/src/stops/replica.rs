@@ -132,7 +132,8 @@ impl ReplicaStops {
         let stops = &self.live_stops[..self.live_stops.partition_point(|dot| dot.version < summary.stop_end)];
         let has_applied = |dots: &[Dot], count: u64| {
             let is_applied = |dot: &&Dot| dot.writer == summary.history.writer && replica.get_seen().contains(**dot);
-            dots.iter().filter(is_applied).count() as u64 == count
+            // Under overload, stops are missing from up to 32 summaries of thousands each.
+            dots.len() as u64 >= count && dots.iter().filter(is_applied).count() as u64 == count
         };
         let complete_end = find_complete_end(replica, summary.history, summary.stop_end);
         let has_all_since_origin = |origin: StopOrigin| {

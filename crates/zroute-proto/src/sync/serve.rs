@@ -97,12 +97,22 @@ impl Synchronizer {
         cx.env.timers.schedule(Timer::Serve, cx.env.now);
     }
 
-    /// Answers one query, and sends one message on the next link in turn that has requests and capacity.
+    /// Answers one query, and serves the links in turn until their replies add up to the work of one full message.
     pub(crate) fn serve_fetch_requests(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) {
         if let Some(query) = self.snapshot_queries.pop_front() {
             self.answer_snapshot_query(cx, query);
             cx.env.timers.schedule(Timer::Serve, cx.env.now);
         }
+        let mut work_bytes = 0;
+        while work_bytes < MESSAGE_WORK_BYTES
+            && let Some(bytes) = self.serve_next_link(cx, network)
+        {
+            work_bytes += bytes;
+        }
+    }
+
+    /// Sends one message on the next link in turn that has requests and capacity, and returns its work in bytes.
+    fn serve_next_link(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Option<usize> {
         let last = self.served_link.unwrap_or(ConnectionId(u64::MAX));
         let in_turn =
             self.sessions.range((Excluded(last), Unbounded)).chain(self.sessions.range((Unbounded, Included(last))));
@@ -112,12 +122,11 @@ impl Synchronizer {
             })
             .map(|(id, _)| *id)
             .peekable();
-        if waiting.peek().is_none() {
-            return;
-        }
+        waiting.peek()?;
         let Some(connection) = waiting.find(|id| network.get_queued_bytes(*id, Channel::Sync) < TRANSPORT_QUEUE_BYTES)
         else {
-            return cx.env.timers.schedule(Timer::Serve, cx.env.now + millis(2));
+            cx.env.timers.schedule(Timer::Serve, cx.env.now + millis(2));
+            return None;
         };
         let (mut replies, mut work_bytes) = (Vec::new(), 0);
         while work_bytes < MESSAGE_WORK_BYTES
@@ -144,6 +153,7 @@ impl Synchronizer {
         }
         self.served_link = Some(connection);
         cx.env.timers.schedule(Timer::Serve, cx.env.now);
+        Some(work_bytes)
     }
 
     pub(super) fn build_fetch_reply(
