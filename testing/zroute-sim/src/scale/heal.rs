@@ -36,6 +36,12 @@ pub struct HealOptions {
     /// Number of nodes.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(REFERENCE_REGION_COUNT as i64..=16_000))]
     pub nodes: u16,
+    /// Nodes of the cut region. The others are then spread evenly over the first `other_regions` regions.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub region_nodes: Option<u16>,
+    /// Number of regions besides the cut one.
+    #[arg(long, default_value_t = 34, value_parser = clap::value_parser!(u8).range(1..35), requires = "region_nodes")]
+    pub other_regions: u8,
     /// Rows that change during the cut, evenly over the nodes. Each takes about 120 bytes on every node.
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(..=4_000_000))]
     pub rows: u32,
@@ -62,6 +68,17 @@ pub struct HealOptions {
     pub cpu: CpuOptions,
 }
 
+impl HealOptions {
+    fn create_topology(&self) -> anyhow::Result<Topology> {
+        let Some(region_nodes) = self.region_nodes else { return Ok(Topology::create_reference(self.nodes.into())) };
+        let (other_count, region_count) = (self.nodes.saturating_sub(region_nodes).into(), self.other_regions.into());
+        ensure!(other_count >= region_count, "--region-nodes {region_nodes} leaves one of --other-regions empty");
+        let other_counts = (0..region_count).map(|region: usize| (other_count + region) / region_count);
+        let counts = std::iter::once(region_nodes.into()).chain(other_counts);
+        Ok(Topology::new(&Vec::from_iter(Topology::get_reference_region_names().into_iter().zip(counts))))
+    }
+}
+
 /// The results of [`measure_heal`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct HealReport {
@@ -73,6 +90,14 @@ pub struct HealReport {
     pub row_copies: [f64; 2],
     /// Link records that the fleet issued because of the heal.
     pub record_count: u64,
+    /// Subscriptions over standby links during the heal.
+    pub standby_subscription_count: u64,
+    /// Subscriptions to another uplink.
+    pub parent_failover_count: u64,
+    /// The most hubs that the cut region has had at once.
+    pub max_hub_count: usize,
+    /// Connection attempts.
+    pub dial_count: u64,
     /// The time that each restarted server took until it was ready, in ascending order.
     pub restart_times: Vec<Duration>,
 }
@@ -120,7 +145,7 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     let (host_count, real_start) = (usize::from(options.nodes), Instant::now());
     ensure!(options.restarts < options.nodes, "--restarts {} must be below --nodes {host_count}", options.restarts);
     let mut report = |line: String| report(&format!("[{:5.0} s] {line}", real_start.elapsed().as_secs_f64()));
-    let topology = Topology::create_reference(host_count);
+    let topology = options.create_topology()?;
     let fleet =
         Fleet::new(&FleetOptions { time_step: Some(TIME_STEP), ..FleetOptions::new(options.seed, topology.clone()) });
     let mut driver = Driver::new(fleet, Random::seed_from_u64(!options.seed), options.progress);
@@ -160,7 +185,12 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
     driver.fleet.network.profile.region_bits_per_second = Some(REGION_BITS_PER_SECOND);
     (driver.recorder, driver.fleet.meter) = (Some(PropagationRecorder::default()), Some(TrafficMeter::default()));
     let (start, mut heal_times) = (driver.fleet.now, [None; 2]);
-    let (initial_deaths, initial_records) = (driver.sum_counter("member_deaths"), driver.sum_counter("issued_records"));
+    let count_dials = |driver: &Driver| driver.collect_traffic().iter().map(|traffic| traffic.dial_count).sum::<u64>();
+    let sum_counters = |driver: &Driver| {
+        ["member_deaths", "issued_records", "standby_subscriptions", "parent_failovers", "overruns", "overdue_stops"]
+            .map(|name| driver.sum_counter(name))
+    };
+    let (initial_counts, initial_dials, mut max_hub_count) = (sum_counters(&driver), count_dials(&driver), 0);
     let is_loaded = |now| now < start + Duration::from_secs(options.seconds);
     while heal_times.contains(&None) || is_loaded(driver.fleet.now) {
         ensure!(driver.fleet.now < start + CONVERGENCE_LIMIT, "no heal within {CONVERGENCE_LIMIT:?}");
@@ -168,6 +198,8 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
             true => driver.run_load(&owners, options.rate, CHECK_INTERVAL)?,
             false => driver.run_for(CHECK_INTERVAL)?,
         }
+        let processes = inside.iter().filter_map(|&host| driver.fleet.hosts[host].process.as_ref());
+        max_hub_count = max_hub_count.max(processes.filter(|process| process.node.get_status().is_hub).count());
         let is_healed = |node: &Node| {
             node.table().get_total_row_count() == count_rows(host_count) && count_routable_members(node) == host_count
         };
@@ -196,9 +228,14 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         "fresh changes: p99 {p99:.0?}, to the owner's side {side_p99:.0?}, floor {floor:.0?}, maximum {maximum:.0?}"
     ));
     report(format!("p99 in each half second: {:.0?}", recorder.list_tails(start, Duration::from_millis(500))));
-    let record_count = driver.sum_counter("issued_records") - initial_records;
-    report(format!("link records: {record_count}"));
-    let false_count = driver.sum_counter("member_deaths") - initial_deaths;
+    let (counts, dial_count) = (sum_counters(&driver), count_dials(&driver) - initial_dials);
+    let [false_count, record_count, standby_subscription_count, parent_failover_count, overrun_count, mask_count] =
+        std::array::from_fn(|index| counts[index] - initial_counts[index]);
+    report(format!(
+        "link records: {record_count}; dials: {dial_count}; most hubs in the region: {max_hub_count}; standby \
+         subscriptions: {standby_subscription_count}; parent failovers: {parent_failover_count}; overruns: \
+         {overrun_count}; masks: {mask_count}"
+    ));
     ensure!(false_count == 0, "healthy members were declared dead {false_count} times");
 
     let restart_times = measure_restarts(&mut driver, options.restarts.into())?;
@@ -207,5 +244,5 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         take_cpu_report(&mut driver.fleet).map(&mut report);
     }
     let heal_time = heal_times.into_iter().flatten().max().unwrap_or_default();
-    Ok(HealReport { heal_time, propagation, row_copies, record_count, restart_times })
+    Ok(HealReport { heal_time, propagation, row_copies, record_count, standby_subscription_count, parent_failover_count, max_hub_count, dial_count, restart_times })
 }

@@ -1,10 +1,10 @@
 //! Counts delivered payload bytes by kind of message, and by their direction relative to region 0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use zroute_proto::Channel;
 use zroute_proto::wire::{Datagram, Message, NOTICE_KIND, split_items};
+use zroute_proto::{Channel, ConnectionId};
 
 use crate::network::Input;
 
@@ -14,6 +14,8 @@ type ByteCounts = [u64; 4];
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TrafficMeter {
     byte_counts: BTreeMap<&'static str, ByteCounts>,
+    /// The connections on which a standby hello has arrived.
+    standby_connections: BTreeSet<ConnectionId>,
     /// Rows and tombstones of the snapshots that entered region 0, and of those that left it.
     pub(super) entry_counts: [u64; 2],
 }
@@ -46,7 +48,14 @@ impl TrafficMeter {
         };
         let mut add_bytes = |kind, count: usize| self.byte_counts.entry(kind).or_default()[direction] += count as u64;
         match input {
-            Input::Datagram(_, bytes) => match Datagram::decode(bytes) {
+            Input::Datagram(connection, bytes) => match Datagram::decode(bytes) {
+                Ok(Datagram::StandbyHello(_)) => {
+                    self.standby_connections.insert(*connection);
+                    add_bytes("hellos and repair", bytes.len())
+                }
+                Ok(Datagram::Data { .. }) if self.standby_connections.contains(connection) => {
+                    add_bytes("standby streams", bytes.len())
+                }
                 Ok(Datagram::Data { items, .. }) => {
                     for item in split_items(items).flatten() {
                         add_bytes(
