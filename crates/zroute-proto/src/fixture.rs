@@ -284,6 +284,8 @@ impl Fixture {
     /// Moves the time to `elapsed` after [`START`], and runs the links' timers.
     pub(crate) fn run_link_timers(&mut self, elapsed: Duration) -> RecordingNetwork {
         let view = LocalView {
+            is_catching_up: false,
+            hubs: [None; 2],
             clock: self.detector.get_clock(),
             is_joined: true,
             is_hub: false,

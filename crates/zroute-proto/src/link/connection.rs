@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::fragments::Reassembly;
-use super::lateness::NeighborLateness;
+use super::lateness::{NeighborLateness, OwnLateness};
 use super::messages::LinkBudgets;
 use super::padding::PaddingState;
 use super::repair::LiveReceiver;
 use super::sender::LiveSender;
 use crate::data::label::NodeId;
-use crate::durations::SILENCE_TIMEOUT;
+use crate::durations::{PROBE_TIMEOUT, SILENCE_TIMEOUT};
 use crate::network::ConnectionId;
 use crate::timers::{Time, millis};
 
@@ -118,8 +118,12 @@ pub(crate) struct Link {
     /// Last datagram of any kind.
     pub last_heard_at: Time,
     pub(super) lateness: NeighborLateness,
-    /// The usual lateness of hubs, as the neighbor reports it.
+    /// The usual lateness of peers, as the neighbor reports it.
     pub(super) baseline: Duration,
+    /// What the lateness of either end adds to the timeouts for silence.
+    pub(super) tolerance: Duration,
+    /// When either end or most of its peers were last late.
+    pub late_at: Option<Time>,
     /// The neighbor is probed when its next packet is overdue.
     pub(super) is_watched: bool,
     pub role: CrossRole,
@@ -161,6 +165,8 @@ impl Link {
             last_heard_at: now,
             lateness: NeighborLateness::default(),
             baseline: Duration::ZERO,
+            tolerance: Duration::ZERO,
+            late_at: None,
             is_watched: false,
             role: CrossRole::default(),
             rtt: RttFilter::default(),
@@ -185,6 +191,18 @@ impl Link {
 
     pub(crate) fn is_in_region(&self) -> bool {
         matches!(self.get_direction(), Some(Direction::Up | Direction::Down))
+    }
+
+    /// Returns when the neighbor has missed a hello, unless it is heard.
+    pub(crate) fn get_hello_deadline(&self) -> Time {
+        self.last_heard_at + SILENCE_TIMEOUT.min(PROBE_TIMEOUT + self.tolerance)
+    }
+
+    pub(super) fn update_tolerance(&mut self, now: Time, own_lateness: &OwnLateness) {
+        self.tolerance = own_lateness.get_link_tolerance(&self.lateness);
+        if own_lateness.is_link_late(&self.lateness) {
+            self.late_at = Some(now);
+        }
     }
 
     /// Sends a hello soon, since a field has changed. Returns when.

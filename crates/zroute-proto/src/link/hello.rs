@@ -33,7 +33,8 @@ impl LinkSet {
         padding: Padding,
     ) -> Vec<u8> {
         let since = |time: Time| env.now.saturating_sub(time);
-        let recent_hello = link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT);
+        let recent_hello =
+            link.last_hello.filter(|(_, received_at)| since(*received_at) < SILENCE_TIMEOUT + link.tolerance);
         Datagram::Hello(Hello {
             id: env.id,
             region: &env.config.region,
@@ -108,6 +109,7 @@ impl LinkSet {
         let was_on_time = link.is_on_time(now, slack);
         (link.last_heard_at, link.baseline) = (now, hello.baseline.to_duration());
         link.lateness.observe_hello(now, hello.lateness);
+        link.update_tolerance(now, &self.lateness);
         if link.is_in_region() && !(was_on_time && link.is_on_time(now, slack)) {
             env.timers.schedule(Timer::Links, now);
         }

@@ -1,12 +1,15 @@
 //! Whether this node and its neighbors are on time.
 //!
 //! A neighbor is late if it leaves a probe unanswered, or reports that it has recently been late itself. The timeouts grow
-//! with this node's own lateness and with that of most hubs: in an overload, another supplier would only add load.
+//! with this node's own lateness and with that of most peers: in an overload, another supplier would only add load.
+//!
+//! Lateness also yields a tolerance, which postpones all that follows a failure: new links, records and repeated fetches.
 
 use std::time::Duration;
 
 use super::datagrams::REGION_TAIL_DELAY;
 use super::sender::LiveSender;
+use crate::durations::SILENCE_TIMEOUT;
 use crate::state::Priority;
 use crate::timers::{NEVER, Time, millis};
 use crate::wire::Lateness;
@@ -24,32 +27,54 @@ const MAX_BASELINE: Duration = millis(1000);
 const OUTPUT_TIMEOUT: Duration = millis(70);
 /// A node reports its greatest lateness of the current and the previous window.
 const WINDOW: Duration = millis(1000);
+/// Lateness is sustained if most of this many windows have had it. A pause falls into one.
+const WINDOW_COUNT: usize = 5;
+/// The most that lateness adds to the timeouts after which a link is replaced.
+const MAX_TOLERANCE: Duration = SILENCE_TIMEOUT;
+/// The least tolerance while a node catches up. Its uplinks then stall together, before they can report any lateness.
+const CATCH_UP_TOLERANCE: Duration = millis(500);
 /// Batches to a late neighbor are a quarter of its lateness apart, up to this.
 const MAX_BATCH_INTERVAL: Duration = millis(100);
+
+/// Returns what a node's `lateness` adds to the time in which it is expected to answer. A hello and its echo wait twice at each end.
+fn compute_tolerance(lateness: Duration) -> Duration {
+    MAX_TOLERANCE.min(4 * lateness.saturating_sub(MAX_LATENESS))
+}
+
+/// Returns the lower median of `values`, which it reorders.
+pub(super) fn find_median(values: &mut [Duration]) -> Option<Duration> {
+    Some(*values.select_nth_unstable(values.len().checked_sub(1)? / 2).1)
+}
 
 /// How late this node has recently run its timers and read its input.
 #[derive(Debug)]
 pub(super) struct OwnLateness {
     /// When the driver was to call the node again.
     wake_at: Time,
-    peaks: [Duration; 2],
+    /// The greatest lateness of each window in which the node has run, latest first.
+    peaks: [Duration; WINDOW_COUNT],
+    /// The second of `peaks` is of the window that has just ended.
+    is_previous_peak_recent: bool,
     window_end: Time,
     is_overrun: bool,
     /// The report that the neighbors have had, or a lower one since.
     announced: Lateness,
-    /// The usual lateness of hubs.
+    /// The usual lateness of peers.
     baseline: Duration,
+    pub is_catching_up: bool,
 }
 
 impl OwnLateness {
     pub(super) fn new() -> Self {
         Self {
             wake_at: NEVER,
-            peaks: [Duration::ZERO; 2],
+            peaks: [Duration::ZERO; WINDOW_COUNT],
+            is_previous_peak_recent: false,
             window_end: Time::ZERO,
             is_overrun: false,
             announced: Lateness::default(),
             baseline: Duration::ZERO,
+            is_catching_up: false,
         }
     }
 
@@ -73,8 +98,9 @@ impl OwnLateness {
     /// Records a step whose input has waited for `input_delay`. Returns whether the neighbors need a report at once.
     pub(super) fn observe_step(&mut self, now: Time, input_delay: Duration, is_overrun: bool) -> bool {
         if now >= self.window_end {
-            let previous_peak = if now < self.window_end + WINDOW { self.peaks[0] } else { Duration::ZERO };
-            (self.peaks, self.window_end) = ([Duration::ZERO, previous_peak], now + WINDOW);
+            self.is_previous_peak_recent = now < self.window_end + WINDOW;
+            self.peaks.rotate_right(1);
+            (self.peaks[0], self.window_end) = (Duration::ZERO, now + WINDOW);
         }
         self.peaks[0] = self.peaks[0].max(now.saturating_sub(self.wake_at)).max(input_delay);
         let has_overrun_changed = std::mem::replace(&mut self.is_overrun, is_overrun) != is_overrun;
@@ -85,7 +111,23 @@ impl OwnLateness {
     }
 
     pub(super) fn get_peak(&self) -> Duration {
-        self.peaks[0].max(self.peaks[1])
+        if self.is_previous_peak_recent { self.peaks[0].max(self.peaks[1]) } else { self.peaks[0] }
+    }
+
+    /// Returns the tolerance for the lateness that this node has had in most of the last windows.
+    pub(super) fn get_tolerance(&self) -> Duration {
+        compute_tolerance(find_median(&mut { self.peaks }).unwrap_or_default())
+    }
+
+    /// Returns the tolerance of a link to `neighbor`.
+    pub(super) fn get_link_tolerance(&self, neighbor: &NeighborLateness) -> Duration {
+        let min_tolerance = if self.is_catching_up { CATCH_UP_TOLERANCE } else { Duration::ZERO };
+        compute_tolerance(neighbor.report.to_duration()).max(self.get_tolerance()).max(min_tolerance)
+    }
+
+    /// Returns whether this node, `neighbor` or most of their peers have just been late.
+    pub(super) fn is_link_late(&self, neighbor: &NeighborLateness) -> bool {
+        self.get_peak().max(self.baseline).max(neighbor.report.to_duration()) > MAX_LATENESS
     }
 
     pub(super) fn create_report(&self) -> Lateness {
@@ -121,6 +163,8 @@ pub(super) struct NeighborLateness {
     expectation: Expectation,
     /// Its last report, or the time that a later probe has taken if that is longer.
     lateness: Lateness,
+    /// Its last report. Unlike a probe, that excludes the delay of the path.
+    report: Lateness,
 }
 
 impl NeighborLateness {
@@ -148,7 +192,7 @@ impl NeighborLateness {
     }
 
     pub(super) fn observe_hello(&mut self, now: Time, report: Lateness) {
-        self.lateness = report;
+        (self.lateness, self.report) = (report, report);
         if !matches!(self.expectation, Expectation::Datagram(due_at) if now < due_at) {
             self.expectation = Expectation::Heartbeats(now + IDLE_INTERVAL);
         }

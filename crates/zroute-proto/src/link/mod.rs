@@ -51,7 +51,7 @@ pub(crate) use self::parents::SupplyGap;
 use self::standby::StandbyLinks;
 use crate::data::label::NodeId;
 use crate::environment::Environment;
-use crate::limits::MAX_LINKS;
+use crate::limits::{HUB_COUNT, MAX_LINKS};
 use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
 use crate::stall_clock::StallClock;
@@ -102,6 +102,10 @@ pub(crate) struct LocalView<'a> {
     pub is_hub: bool,
     /// The table has no space for some live members.
     pub lacks_members: bool,
+    /// The node lacks changes of many owners, and so probably do its neighbors.
+    pub is_catching_up: bool,
+    /// The lowest ranks of this region.
+    pub hubs: [Option<NodeId>; HUB_COUNT],
     /// Members of this region with a lower rank, in order of preference.
     pub uplink_candidates: &'a [NodeId],
 }
@@ -114,6 +118,8 @@ pub(crate) struct LinkSet {
     root: (NodeId, u64),
     /// The last [`LocalView::lacks_members`].
     lacks_members: bool,
+    /// The last [`LocalView::hubs`].
+    hubs: [Option<NodeId>; HUB_COUNT],
     /// What this node's hellos say in [`Hello::needs_whole_rows`].
     needs_whole_rows: bool,
     /// Working uplinks, with those that deliver on time first, then in order of preference.
@@ -152,6 +158,7 @@ impl LinkSet {
             adjacencies: BTreeMap::new(),
             root: (env.id, env.incarnation),
             lacks_members: false,
+            hubs: [None; HUB_COUNT],
             needs_whole_rows: true,
             uplinks: SmallVec::new(),
             supplied_at: Time::ZERO,

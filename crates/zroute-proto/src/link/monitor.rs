@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::connection::{Direction, Link};
 use super::datagrams::rotate_links;
+use super::lateness::find_median;
 use super::{LinkEvent, LinkSet, LocalView};
 use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT};
 use crate::environment::Environment;
@@ -20,7 +21,7 @@ const MAX_REPAIR_DELAY: Duration = millis(200);
 impl Link {
     fn needs_reply(&self, now: Time) -> bool {
         let is_forwarding = self.peer.is_some_and(|peer| peer.is_forwarding);
-        self.confirmed_at.is_none_or(|confirmed_at| now >= confirmed_at + PROBE_TIMEOUT)
+        self.confirmed_at.is_none_or(|confirmed_at| now >= confirmed_at + PROBE_TIMEOUT + self.tolerance)
             || (self.replay_from.is_some() && !is_forwarding)
     }
 }
@@ -46,7 +47,8 @@ impl LinkSet {
         if env.timers.get_deadline(Timer::Links) > now {
             return false;
         }
-        self.lacks_members = view.lacks_members;
+        (self.lacks_members, self.hubs) = (view.lacks_members, view.hubs);
+        self.lateness.is_catching_up = view.is_catching_up;
         let mut deadline = self.expire_neighbors(env, view.clock).min(self.select_parents(env, view.uplink_candidates));
         deadline = deadline.min(self.probe_suppliers(env, view.is_hub));
         env.timers.take_due(Timer::Links, now);
@@ -67,7 +69,7 @@ impl LinkSet {
             if link.needs_reply(now) {
                 link.request_hello(PROBE_INTERVAL);
             } else if let Some(confirmed_at) = link.confirmed_at {
-                deadline = deadline.min(confirmed_at + PROBE_TIMEOUT);
+                deadline = deadline.min(confirmed_at + PROBE_TIMEOUT + link.tolerance);
             }
             if link.hello_due_at <= now {
                 hello_links.push((connection, link.padding.create_flags(now)));
@@ -89,6 +91,11 @@ impl LinkSet {
 
     pub(crate) fn record_unread_input(&mut self) {
         self.backlog.record_unread_input();
+    }
+
+    /// Returns what this node's sustained lateness adds to the time in which it can expect an answer.
+    pub(crate) fn get_own_tolerance(&self) -> Duration {
+        self.lateness.get_tolerance()
     }
 
     /// Returns whether live items wait in the socket.
@@ -118,16 +125,22 @@ impl LinkSet {
         }
     }
 
-    /// Sets the usual lateness of hubs: the lower median of the neighbors in other regions, or else what the parent reports.
+    /// Sets the lateness that is usual around this node: that of other regions' hubs, or of its region's other nodes.
+    ///
+    /// The parent reports both for the nodes above.
     pub(super) fn update_baseline(&mut self) {
-        let remote_links =
-            self.links.values().filter(|link| link.is_working && link.get_direction() == Some(Direction::Across));
-        let mut values = SmallVec::<[_; 128]>::from_iter(remote_links.map(|link| link.lateness.get_lateness()));
-        let baseline = match values.len().checked_sub(1) {
-            Some(last_index) => *values.select_nth_unstable(last_index / 2).1,
-            None => self.find_parent_link().map_or(Duration::ZERO, |parent| self[parent].baseline),
-        };
-        self.lateness.set_baseline(baseline);
+        let (mut remote, mut regional) = (SmallVec::<[_; 128]>::new(), SmallVec::<[_; 32]>::new());
+        regional.push(self.lateness.get_peak());
+        for link in self.links.values().filter(|link| link.is_working) {
+            match link.peer {
+                Some(peer) if peer.direction == Direction::Across => remote.push(link.lateness.get_lateness()),
+                Some(peer) if !self.hubs.contains(&Some(peer.id)) => regional.push(link.lateness.get_lateness()),
+                _ => {}
+            }
+        }
+        let inherited = || self.find_parent_link().map(|parent| self[parent].baseline);
+        let baseline = find_median(&mut remote).or_else(inherited).max(find_median(&mut regional));
+        self.lateness.set_baseline(baseline.unwrap_or_default());
     }
 
     /// Marks silent links, closes and withdraws expired ones, and returns the time of the next expiry.
@@ -141,11 +154,12 @@ impl LinkSet {
         };
         let (mut silent_links, mut expired_links) = (Vec::new(), Vec::new());
         for (&connection, link) in &mut self.links {
+            link.update_tolerance(now, &self.lateness);
             let confirmed_at = link.confirmed_at.unwrap_or(link.opened_at);
             if has_expired(Some(link), confirmed_at, WITHDRAWAL_TIMEOUT) {
                 expired_links.push(connection);
             }
-            if link.is_working && has_expired(Some(link), confirmed_at, SILENCE_TIMEOUT) {
+            if link.is_working && has_expired(Some(link), confirmed_at, SILENCE_TIMEOUT + link.tolerance) {
                 link.is_working = false;
                 silent_links.push(connection);
             }

@@ -10,7 +10,7 @@ use super::connection::{Direction, Link};
 use super::lateness::Timeliness;
 use super::{LinkEvent, LinkSet};
 use crate::data::label::NodeId;
-use crate::durations::{HELLO_INTERVAL, PROBE_TIMEOUT};
+use crate::durations::HELLO_INTERVAL;
 use crate::environment::Environment;
 use crate::network::ConnectionId;
 use crate::timers::{NEVER, Time, Timer, millis};
@@ -57,7 +57,7 @@ pub(crate) struct SupplyGap {
 impl Link {
     /// Returns when the neighbor counts as silent, unless it is heard.
     fn get_silence_time(&self, slack: Duration) -> Time {
-        self.lateness.get_reply_deadline(slack, self.rtt.get()).min(self.last_heard_at + PROBE_TIMEOUT)
+        self.lateness.get_reply_deadline(slack.max(self.tolerance), self.rtt.get()).min(self.get_hello_deadline())
     }
 
     fn get_timeliness(&self, now: Time, slack: Duration) -> Timeliness {

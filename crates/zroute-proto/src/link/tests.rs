@@ -84,7 +84,15 @@ fn uplink_that_lacks_members_is_the_parent_only_if_all_do() {
 fn hello_reports_that_the_table_lacks_members() {
     let (mut fixture, mut network) = (create_fixture(), RecordingNetwork::default());
     let clock = fixture.detector.get_clock();
-    let view = LocalView { clock, is_joined: true, is_hub: false, lacks_members: true, uplink_candidates: &[] };
+    let view = LocalView {
+        clock,
+        is_joined: true,
+        is_hub: false,
+        lacks_members: true,
+        is_catching_up: false,
+        hubs: [None; 2],
+        uplink_candidates: &[],
+    };
     fixture.env.now += millis(500);
     fixture.links.run_timers(&mut fixture.env, view, &mut network);
     let mut datagrams = network.datagrams.iter().map(|(_, bytes)| Datagram::decode(bytes).unwrap());

@@ -109,9 +109,9 @@ impl Node {
         self.dispatch_events();
     }
 
-    pub(super) fn dispatch_relay(&mut self, relay: Option<RelayAdded>) {
-        if let Some(RelayAdded(connection)) = relay {
-            self.with_sync(|sync, cx| sync.request_anti_entropy(cx, connection));
+    pub(super) fn dispatch_relay(&mut self, relays: Vec<RelayAdded>) {
+        for RelayAdded(connection) in relays {
+            self.with_sync(|sync, cx| sync.start_relay(cx, connection));
         }
     }
 

@@ -164,6 +164,8 @@ impl Node {
             is_joined: self.get_state().is_joined(),
             is_hub: self.topology.is_hub(),
             lacks_members: self.replicas.has_refused_member(),
+            is_catching_up: self.sync.is_catching_up(self.topology.count_members()),
+            hubs: self.topology.list_regional_hubs(&self.env),
             uplink_candidates: &graph.uplink_candidates,
         };
         if self.links.run_timers(&mut self.env, view, network) {

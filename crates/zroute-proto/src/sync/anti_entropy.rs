@@ -31,6 +31,8 @@ const FAST_ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(125);
 const CATCH_UP_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(600);
 /// A neighbor's digests are answered at most this often.
 const MIN_ANSWER_INTERVAL: Duration = millis(20);
+/// A joining node repeats a digest on the same link only after this time, since each answer can be the whole link map.
+const MAP_TIMEOUT: Duration = millis(60_000);
 const MEMBERS_PER_BUCKET: usize = 8;
 const MAX_BUCKETS: usize = (MAX_OWNERS / MEMBERS_PER_BUCKET).next_power_of_two();
 /// Entries per message, which keeps it far below the control channel's limit.
@@ -92,6 +94,13 @@ impl Synchronizer {
     }
 
     pub(crate) fn send_digest(&mut self, cx: &mut Context<'_>, connection: ConnectionId, includes_heads: bool) {
+        let is_peer_joined = cx.links.get(connection).and_then(|link| link.peer).is_some_and(|peer| peer.is_joined);
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            // A member answers every digest that is not too soon after its last answer, and the channel is reliable.
+            let is_answered = is_peer_joined
+                && session.differences_received_at.is_none_or(|time| cx.env.now >= time + MIN_ANSWER_INTERVAL);
+            session.digest_sent_at = is_answered.then_some(cx.env.now);
+        }
         let bucket_count = (cx.topology.count_members() / MEMBERS_PER_BUCKET).next_power_of_two().min(MAX_BUCKETS);
         let head_buckets = match cx.state {
             _ if !includes_heads => Vec::new(),
@@ -157,7 +166,17 @@ impl Synchronizer {
         cx.links.send_message(connection, Channel::Control, &Message::Merged(owners));
     }
 
-    pub(crate) fn request_anti_entropy(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+    /// Tells a neighbor of the changes that it may have lost with the link for which this node now relays.
+    ///
+    /// A node that is catching up reports each of its merges anyway.
+    pub(crate) fn start_relay(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        if !self.is_catching_up(cx.topology.count_members()) {
+            self.offer_regional_owners(cx, connection);
+        }
+        self.request_anti_entropy(cx, connection);
+    }
+
+    pub(super) fn request_anti_entropy(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
         self.preferred_link = Some(connection);
         cx.env.timers.schedule_throttled(Timer::AntiEntropy, get_fast_round_interval(cx));
     }
@@ -196,12 +215,19 @@ impl Synchronizer {
             }
         }
         let preferred = self.preferred_link.take().filter(|connection| cx.links.is_link_working(*connection));
-        if let Some(connection) = preferred.or_else(|| candidates.choose(&mut cx.env.rng).copied()) {
+        let connection = preferred.or_else(|| candidates.choose(&mut cx.env.rng).copied());
+        if let Some(connection) = connection.filter(|connection| !self.is_awaiting_map(cx, *connection)) {
             self.send_digest(cx, connection, true);
         }
         if cx.state.get_phase() == Phase::Ready {
             self.check_dispute(cx);
         }
+    }
+
+    /// Returns whether this node is joining, and the answer to its last digest is still on its way on `connection`.
+    fn is_awaiting_map(&self, cx: &Context<'_>, connection: ConnectionId) -> bool {
+        let sent_at = self.sessions.get(&connection).and_then(|session| session.digest_sent_at);
+        cx.state.get_map_phase() == Phase::Joining && sent_at.is_some_and(|time| cx.env.now < time + MAP_TIMEOUT)
     }
 
     /// Tells the parent what this node had committed a round ago. A parent rarely compares with a given child, so a last
@@ -282,6 +308,9 @@ impl Synchronizer {
         connection: ConnectionId,
         entry_stamps: Vec<(NodeId, u64, Option<Removal>)>,
     ) -> MissingEntries {
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            (session.digest_sent_at, session.differences_received_at) = (None, Some(cx.env.now));
+        }
         let is_newer = |&(id, sequence, ref removal): &(NodeId, u64, Option<Removal>)| {
             let is_unchecked_name = id == cx.env.id && !cx.state.is_joined();
             let Some(member) = cx.topology.get_member(id) else { return true };

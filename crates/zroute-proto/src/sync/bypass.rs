@@ -2,6 +2,7 @@
 //!
 //! Links follow ranks, so a node and an owner with a healthy path between them can both have only slow neighbors. Each page
 //! then costs seconds at each hop. No slow link means no bypass, so a heal or a start still asks an owner once per region.
+//! A link with a late end does not count as slow, since each bypass would take more of the time that is short.
 
 use std::time::Duration;
 
@@ -40,7 +41,8 @@ impl Synchronizer {
         let is_needed =
             cx.links.contains(connection) && is_awaiting_network(cx, &self.head_requests, &cx.replicas[index]);
         let Some(session) = self.sessions.get_mut(&connection) else { return NEVER };
-        let stalled_at = sent_at.max(session.fetch_answered_at) + PAGE_TIMEOUT;
+        let late_at = cx.links.get(connection).and_then(|link| link.late_at).unwrap_or_default();
+        let stalled_at = sent_at.max(session.fetch_answered_at).max(late_at) + PAGE_TIMEOUT;
         if !is_needed {
             // The owner can return or become masked while the request is outstanding, which starts no pass over the fetches.
             return if stalled_at > cx.env.now { stalled_at } else { cx.env.now + PAGE_TIMEOUT };
@@ -62,7 +64,8 @@ impl Synchronizer {
         // Another neighbor may be behind the same fault, and would take a further `PAGE_TIMEOUT` to count as slow.
         let is_bypassed = direct_link.is_some_and(|link| link == usual_link || !is_stalled(link))
             && self.delayed_owners.contains(&index);
-        let is_slow = is_stalled(usual_link) || cx.links[usual_link].rtt.is_slow();
+        let is_late = cx.links[usual_link].late_at.is_some_and(|late_at| cx.env.now < late_at + PAGE_TIMEOUT);
+        let is_slow = !is_late && (is_stalled(usual_link) || cx.links[usual_link].rtt.is_slow());
         if (is_bypassed || is_slow) && is_awaiting_network(cx, &self.head_requests, member) {
             self.delayed_owners.insert(index);
             direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + PAGE_TIMEOUT))

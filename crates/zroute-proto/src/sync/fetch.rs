@@ -339,6 +339,8 @@ impl Synchronizer {
             deadline = deadline.min(if is_active { fetch.due_at } else { NEVER });
             is_active
         });
+        self.requested_fetch_count =
+            fetches.values().filter(|fetch| fetch.in_flight.is_some() || fetch.attempt_count > 0).count();
         self.fetches = fetches;
         for index in ended_transfers {
             // The next pass over the fetches repeats a rollback that has to wait.

@@ -58,6 +58,10 @@ mod writer_queries;
 /// Least time between two reports of merged owners.
 const MERGE_REPORT_INTERVAL: Duration = millis(10);
 
+/// A node catches up while it waits for more owners than this, and than the members divided by the second.
+const MIN_CATCH_UP_OWNERS: usize = 16;
+const CATCH_UP_DIVISOR: usize = 16;
+
 /// What the synchronizer uses.
 pub(crate) struct Context<'a> {
     pub env: &'a mut Environment,
@@ -83,6 +87,10 @@ impl Context<'_> {
 #[derive(Debug, Default)]
 struct Session {
     digest_answered_at: Option<Time>,
+    /// When this node has sent a digest that the neighbor is still to answer.
+    digest_sent_at: Option<Time>,
+    /// The arrival of the neighbor's last answer to a digest.
+    differences_received_at: Option<Time>,
     /// [`Synchronizer::request_seed_maps`] has asked the neighbor.
     is_map_requested: bool,
     fetch_queue: VecDeque<FetchRequest>,
@@ -104,6 +112,8 @@ pub(crate) struct Synchronizer {
     sessions: BTreeMap<ConnectionId, Session>,
     /// Owners of which this node lacks known versions.
     fetches: BTreeMap<OwnerIndex, Fetch>,
+    /// The fetches that had sent a request at the last pass. Flooding ends most others.
+    requested_fetch_count: usize,
     /// Paces the fetches of versions that the bulk class may still deliver.
     queued_owner_limiter: RateLimiter,
     /// Masked owners for which a request has used a slow link.
@@ -153,6 +163,11 @@ impl Synchronizer {
         self.fetches.len()
     }
 
+    /// Returns whether this node waits for the answers or rows of many of the `member_count` members.
+    pub(crate) fn is_catching_up(&self, member_count: usize) -> bool {
+        self.open_queries.len() + self.requested_fetch_count > MIN_CATCH_UP_OWNERS.max(member_count / CATCH_UP_DIVISOR)
+    }
+
     pub(crate) fn handle_link_event(&mut self, cx: &mut Context<'_>, event: LinkEvent) {
         match event {
             LinkEvent::Opened(connection) => _ = self.sessions.insert(connection, Session::default()),
@@ -165,6 +180,7 @@ impl Synchronizer {
                 self.sessions.remove(&connection);
                 self.release_fetches(cx, connection);
             }
+            LinkEvent::SubscriptionSent { connection, .. } if cx.links.contains(connection) => self.shorten_waits(cx),
             LinkEvent::ItemsShed(connection) => Self::offer_shed_owners(cx, connection),
             LinkEvent::DataLost(connection) => self.request_anti_entropy(cx, connection),
             _ => {}
@@ -194,6 +210,7 @@ impl Synchronizer {
 
     /// Repeats what a rejected message on `connection` may have asked or answered.
     pub(crate) fn repeat_requests(&mut self, cx: &mut Context<'_>, connection: ConnectionId) {
+        self.sessions.entry(connection).and_modify(|session| session.digest_sent_at = None);
         self.release_fetches(cx, connection);
         self.repeat_head_queries(cx);
         self.open_reply_window(cx, connection, u64::MAX);

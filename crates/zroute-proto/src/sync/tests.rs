@@ -54,6 +54,26 @@ fn fetch_waits_for_its_grace_and_is_repeated_only_after_its_link_fails() {
 }
 
 #[test]
+fn joiner_requests_no_link_map_while_one_is_on_its_way() {
+    run_with_neighbor(|sync, cx, _| {
+        cx.state = LifecycleState::CheckingName;
+        let count_digests = |sync: &mut Synchronizer, cx: &mut Context<'_>| {
+            let mut network = RecordingNetwork::default();
+            for _ in 0..100 {
+                cx.env.now += Duration::from_millis(400);
+                sync.start_anti_entropy(cx);
+            }
+            cx.links.flush_outbox(cx.env, &mut network);
+            network.messages.iter().filter(|(_, message)| matches!(message, Message::Digest { .. })).count()
+        };
+        assert_eq!(count_digests(sync, cx), 1);
+        sync.request_entries(cx, CONNECTION, Vec::new());
+        assert_eq!(count_digests(sync, cx), 1, "expected the next digest after the answer");
+        assert_eq!(count_digests(sync, cx), 1, "expected the next digest after the timeout");
+    });
+}
+
+#[test]
 fn announced_transactions_of_many_owners_are_fetched_slowly_until_the_bulk_class_is_quiet() {
     let (mut fixture, mut sync) = (Fixture::new(), Synchronizer::new(0));
     fixture.add_peer();

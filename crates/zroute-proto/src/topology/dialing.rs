@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use zroute_table::OwnerIndex;
 
 use super::link_map::Member;
@@ -17,6 +17,7 @@ use crate::event::Event;
 use crate::limits::HUB_COUNT;
 use crate::link::{Link, SLOW_RTT};
 use crate::network::{ConnectionId, Network};
+use crate::rate_limiter::Rate;
 use crate::stored_member::StoredMember;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Phase;
@@ -26,6 +27,8 @@ const DIAL_TIMEOUT: Duration = millis(2500);
 const BACKOFF_STEP: Duration = millis(150);
 const MAX_BACKOFF: Duration = millis(900);
 const MAX_PENDING_DIALS: usize = 160;
+/// Each attempt of a late node, except its first for a chosen neighbor, costs its tolerance in milliseconds.
+const LATE_DIAL_RATE: Rate = Rate { per_second: 1000, burst: 1000 };
 /// Interval at which a node without a fleet dials a seed and some stored addresses.
 const SEARCH_INTERVAL: Duration = millis(300);
 /// Most seeds that a node with neither a stored neighbor nor a link dials in each such interval.
@@ -152,7 +155,13 @@ impl Topology {
             dial.purpose = purpose;
         }
         let is_connected = || cx.links.iter_links().any(|link| link.dialed_address == Some(address) && link.is_working);
-        if dial.connection.is_none() && dial.time <= cx.env.now && pending_count < MAX_PENDING_DIALS && !is_connected()
+        let is_first_choice = matches!(purpose, DialPurpose::Selection(_)) && dial.failure_count == 0;
+        let cost_ms = if is_first_choice { 0 } else { cx.links.get_own_tolerance().as_millis() as usize };
+        if dial.connection.is_none()
+            && dial.time <= cx.env.now
+            && pending_count < MAX_PENDING_DIALS
+            && !is_connected()
+            && (cost_ms == 0 || self.peering.dial_limiter.admit(cx.env.now, LATE_DIAL_RATE, cost_ms).is_ok())
         {
             (dial.connection, dial.time) = (Some(network.connect(address)), cx.env.now);
         }
@@ -235,7 +244,8 @@ impl Topology {
         let now = cx.env.now;
         self.peering.dials.retain(|_, dial| dial.connection.is_some() || now < dial.time + DIAL_TIMEOUT);
         self.peering.redial_times.retain(|_, time| now < *time);
-        let is_expired = |dial: &&Dial| now >= dial.time + dial.purpose.get_timeout();
+        let is_expired =
+            |dial: &&Dial| now >= dial.time + dial.purpose.get_timeout() + 2 * cx.links.get_own_tolerance();
         let expired: Vec<ConnectionId> = (self.peering.dials.values().filter(is_expired))
             .filter_map(|dial| dial.connection.filter(|connection| !cx.links.contains(*connection)))
             .collect();
@@ -331,6 +341,10 @@ impl Topology {
                 let dial_count = MAX_STORED_ADDRESSES / dialer_count as usize;
                 addresses.extend(self.peering.unmet_addresses.sample(&mut cx.env.rng, dial_count));
             }
+        }
+        if !cx.links.get_own_tolerance().is_zero() {
+            // The limit of a late node admits only the first few.
+            addresses.shuffle(&mut cx.env.rng);
         }
         for address in addresses {
             let neighbors = &self.peering.contacts.neighbors;

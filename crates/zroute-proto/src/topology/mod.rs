@@ -38,6 +38,7 @@ pub(crate) use self::segments::SegmentId;
 use crate::config::Contacts;
 use crate::data::label::NodeId;
 use crate::environment::Environment;
+use crate::limits::HUB_COUNT;
 use crate::link::{LinkEvent, LinkSet};
 use crate::network::ConnectionId;
 use crate::rate_limiter::MemberLimiters;
@@ -200,6 +201,12 @@ impl Topology {
         self.peering.is_hub
     }
 
+    /// Returns the lowest reachable ranks of this node's region.
+    pub(crate) fn list_regional_hubs(&self, env: &Environment) -> [Option<NodeId>; HUB_COUNT] {
+        let ranked = self.graph.ranked_members.get(usize::from(self[env.own_index].region.0));
+        std::array::from_fn(|rank| ranked?.get(rank).copied())
+    }
+
     /// Returns the most nodes that this one has seen join at once.
     pub(crate) fn get_peak_joiner_count(&self) -> usize {
         self.own_record.pacing.get_peak_joiner_count()
@@ -260,7 +267,7 @@ impl Topology {
         &mut self,
         cx: &mut Context<'_>,
         is_routable: impl Fn(OwnerIndex) -> bool,
-    ) -> Option<RelayAdded> {
+    ) -> Vec<RelayAdded> {
         if self.has_unpublished_path(cx, is_routable) {
             self.schedule_own_record(cx);
         }

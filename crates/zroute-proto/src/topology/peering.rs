@@ -20,6 +20,7 @@ use crate::encoding::hash_pair;
 use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
 use crate::network::{ConnectionId, Network};
+use crate::rate_limiter::RateLimiter;
 use crate::stored_member::StoredMember;
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Phase;
@@ -65,6 +66,8 @@ pub(crate) struct Peering {
     pub(super) dials: BTreeMap<SocketAddr, Dial>,
     /// The earliest next attempt after one that has succeeded. A peer can close each new link at once.
     pub(super) redial_times: BTreeMap<SocketAddr, Time>,
+    /// Paces the attempts of a node that is late.
+    pub(super) dial_limiter: RateLimiter,
     pub(super) contacts: Contacts,
     /// `contacts` are those of the previous run, and may name members that the link map still lacks.
     pub(super) has_pending_members: bool,
@@ -100,6 +103,7 @@ impl Peering {
             dead_members: Vec::new(),
             dials: BTreeMap::new(),
             redial_times: BTreeMap::new(),
+            dial_limiter: RateLimiter::default(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
             has_pending_members: !contacts.is_sole_member() || contacts.members.iter().any(StoredMember::is_removed),
@@ -129,7 +133,8 @@ struct Selection {
 }
 
 impl Topology {
-    pub(crate) fn update_peering(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Option<RelayAdded> {
+    pub(crate) fn update_peering(&mut self, cx: &mut Context<'_>, network: &mut dyn Network) -> Vec<RelayAdded> {
+        self.own_record.pacing.own_tolerance = cx.links.get_own_tolerance();
         self.publish_region_distance(cx);
         self.expire_dials(cx);
         self.dial_contacts(cx, network);
@@ -153,13 +158,13 @@ impl Topology {
             self.probe_dead_member(cx, network);
         }
         self.cancel_unselected_dials(cx);
-        let relay = if self.peering.has_pending_roles { self.assign_cross_link_roles(cx) } else { None };
+        let relays = if self.peering.has_pending_roles { self.assign_cross_link_roles(cx) } else { Vec::new() };
         self.close_unneeded_links(cx, &selected);
         let is_settling = self.peering.short_since.is_some() && !self.peering.is_hub;
         if is_settling || !self.peering.dials.is_empty() || cx.state.get_map_phase() == Phase::Joining {
             cx.env.timers.schedule(Timer::Peering, cx.env.now + millis(100));
         }
-        relay
+        relays
     }
 
     /// Returns the first `count` of `candidates` that have a working link, and dials the others ahead of them.
@@ -175,7 +180,11 @@ impl Topology {
         let wait = wait + self.own_record.pacing.get_churn_delay(cx.env.now);
         let working: Vec<NodeId> =
             candidates.iter().copied().filter(|id| cx.links.find_working_link(*id).is_some()).take(count).collect();
-        let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) { max_extra_dials } else { 0 };
+        let mut extra_dial_count = if working.len() < count.min(HUB_COUNT) && cx.links.get_own_tolerance().is_zero() {
+            max_extra_dials
+        } else {
+            0
+        };
         let (mut slot_count, mut is_dialing) = (count, false);
         for &id in candidates {
             if slot_count == 0 {
@@ -314,9 +323,9 @@ impl Topology {
     }
 
     /// Tells each link to another region whose items it relays, and whether it carries the bulk class.
-    pub(super) fn assign_cross_link_roles(&mut self, cx: &mut Context<'_>) -> Option<RelayAdded> {
+    pub(super) fn assign_cross_link_roles(&mut self, cx: &mut Context<'_>) -> Vec<RelayAdded> {
         self.peering.has_pending_roles = false;
-        let (near, mut new_relay) = (usize::from(cx.env.own_index.0), None);
+        let (near, mut new_relays) = (usize::from(cx.env.own_index.0), Vec::new());
         let describe_link = |(connection, link): (ConnectionId, &Link)| {
             let far = self.members.get_index(link.peer.filter(|peer| peer.direction == Direction::Across)?.id)?;
             Some((connection, usize::from(far.0), link.opened_at, link.is_working, is_released(link, cx.env.now)))
@@ -336,10 +345,10 @@ impl Topology {
             let target = segments.get_segment(far).filter(|_| is_working);
             let relayed_segments = target.map(|target| segments.list_relayed_segments(target)).unwrap_or_default();
             if relayed_segments.len() > role.relayed_segments.len() {
-                new_relay = Some(RelayAdded(connection));
+                new_relays.push(RelayAdded(connection));
             }
             role.relayed_segments = relayed_segments;
         }
-        new_relay
+        new_relays
     }
 }

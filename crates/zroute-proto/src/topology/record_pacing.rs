@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::durations::{DEATH_BOUND, SILENCE_TIMEOUT, WITHDRAWAL_TIMEOUT, assert_ascending};
 use crate::rate_limiter::{Rate, RateLimiter};
-use crate::timers::{Time, millis};
+use crate::timers::{NEVER, Time, millis};
 
 /// Sustained time between a node's records, for each member. The fleet thus issues at most 500 a second.
 const INTERVAL_PER_MEMBER: Duration = millis(2);
@@ -30,6 +30,8 @@ const FREE_RECORDS_PER_MEMBER: usize = 4;
 const MIN_FREE_RECORDS: usize = 2000;
 /// A link is replaced after 1.5 s of silence and withdrawn after 5 s. Its replacement is published well before that.
 const MAX_CHURN_DELAY: Duration = millis(2000);
+/// The longest that a storm delays the record of a starting node. Among 10,000 members it delays others for up to 100 s.
+const MAX_START_STORM_DELAY: Duration = millis(10_000);
 /// A starting node's records are this far apart for each node that has been seen to join at the same time.
 const INTERVAL_PER_JOINER: Duration = Duration::from_micros(1500);
 
@@ -57,6 +59,8 @@ pub(crate) struct RecordPacing {
     /// When that backlog falls to its free part.
     storm_ends_at: Time,
     peak_joiner_count: usize,
+    /// The node's own sustained lateness shows an overload at any rate of records.
+    pub(super) own_tolerance: Duration,
     /// Since when the links have differed from the last record.
     changed_at: Option<Time>,
     issued_at: Time,
@@ -91,7 +95,11 @@ impl RecordPacing {
     /// Returns for how long a change of links waits because of the fleet's rate of records. It also extends the timeouts after
     /// which a node dials further neighbors: a late answer is then more likely an overload than a failure.
     pub(super) fn get_churn_delay(&self, now: Time) -> Duration {
-        self.backlog_ends_at.saturating_sub(now + FREE_BACKLOG).max(self.get_storm_delay(now)).min(MAX_CHURN_DELAY)
+        self.backlog_ends_at
+            .saturating_sub(now + FREE_BACKLOG)
+            .max(self.get_storm_delay(now))
+            .max(self.own_tolerance)
+            .min(MAX_CHURN_DELAY)
     }
 
     /// Admits a record, or returns the time at which to ask again.
@@ -105,7 +113,8 @@ impl RecordPacing {
         if due_at > now {
             return Err(due_at);
         }
-        let due_at = self.issued_at + self.get_storm_delay(now) / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
+        let storm_delay = self.get_storm_delay(now).min(if change.is_ready { NEVER } else { MAX_START_STORM_DELAY });
+        let due_at = self.issued_at + storm_delay / if change.is_hub { HUB_RATE_FACTOR } else { 1 };
         if due_at > now && !change.reports_death {
             // The delay shrinks as the backlog drains, and the neighbor's lag grows.
             return Err(due_at.min(now + SILENCE_TIMEOUT));
@@ -169,6 +178,15 @@ mod tests {
         assert!(pacing.admit_change(NOW + millis(14_000), withdrawal).is_err());
         assert_eq!(pacing.admit_change(NOW, RecordChange { reports_death: true, ..withdrawal }), Ok(()));
         assert_eq!(pacing.admit_change(NOW + millis(15_000), withdrawal), Ok(()));
+    }
+
+    #[test]
+    fn storm_among_10000_members_delays_a_starting_node_for_ten_seconds() {
+        let mut pacing = create_pacing(0, 0);
+        (0..130_000).for_each(|_| pacing.observe_flooded_record(NOW, 10_000));
+        let starting = RecordChange { member_count: 10_000, ..RecordChange::default() };
+        assert!(pacing.admit_change(NOW + millis(9999), starting).is_err());
+        assert_eq!(pacing.admit_change(NOW + millis(10_000), starting), Ok(()));
     }
 
     #[test]

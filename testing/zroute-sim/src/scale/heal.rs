@@ -71,7 +71,8 @@ pub struct HealOptions {
 impl HealOptions {
     fn create_topology(&self) -> anyhow::Result<Topology> {
         let Some(region_nodes) = self.region_nodes else { return Ok(Topology::create_reference(self.nodes.into())) };
-        let (other_count, region_count) = (self.nodes.saturating_sub(region_nodes).into(), self.other_regions.into());
+        let (other_count, region_count): (usize, usize) =
+            (self.nodes.saturating_sub(region_nodes).into(), self.other_regions.into());
         ensure!(other_count >= region_count, "--region-nodes {region_nodes} leaves one of --other-regions empty");
         let other_counts = (0..region_count).map(|region: usize| (other_count + region) / region_count);
         let counts = std::iter::once(region_nodes.into()).chain(other_counts);
@@ -244,5 +245,15 @@ pub fn measure_heal(options: &HealOptions, mut report: impl FnMut(&str)) -> anyh
         take_cpu_report(&mut driver.fleet).map(&mut report);
     }
     let heal_time = heal_times.into_iter().flatten().max().unwrap_or_default();
-    Ok(HealReport { heal_time, propagation, row_copies, record_count, standby_subscription_count, parent_failover_count, max_hub_count, dial_count, restart_times })
+    Ok(HealReport {
+        heal_time,
+        propagation,
+        row_copies,
+        record_count,
+        standby_subscription_count,
+        parent_failover_count,
+        max_hub_count,
+        dial_count,
+        restart_times,
+    })
 }

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod cold_starts;
+mod cpu_shortage;
 mod deltas;
 mod disks;
 mod extra_faults;

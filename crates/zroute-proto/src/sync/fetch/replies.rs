@@ -18,6 +18,8 @@ use crate::wire::{FetchReply, Message};
 /// `InProgress` replies that do not count as attempts. The bound ends waits in a cycle.
 const MAX_WAITS: u8 = 12;
 const WAIT_TIME: Duration = millis(700);
+/// A node whose parent will report the merge repeats its refused requests at no more than 1,000 a second.
+const REPORT_WAIT_PER_FETCH: Duration = millis(1);
 
 impl Synchronizer {
     pub(crate) fn handle_fetch_replies(
@@ -120,6 +122,26 @@ impl Synchronizer {
         self.schedule_fetch_pass(cx, due_at);
     }
 
+    /// Returns for how much longer a refused fetch waits, because the rows of the owner will come from the parent.
+    fn get_report_wait(&self, cx: &Context<'_>, index: OwnerIndex) -> Duration {
+        let is_uplink = |connection| cx.links[connection].get_direction() == Some(Direction::Up);
+        let awaits_parent = self.is_catching_up(cx.topology.count_members())
+            && cx.state.is_fresh()
+            && !cx.topology.is_hub()
+            && self.find_owner_link(cx, index).is_some_and(is_uplink);
+        if awaits_parent { REPORT_WAIT_PER_FETCH * self.requested_fetch_count as u32 } else { Duration::ZERO }
+    }
+
+    /// Ends the waits for reports, since a new parent does not repeat its earlier ones.
+    pub(in crate::sync) fn shorten_waits(&mut self, cx: &mut Context<'_>) {
+        let due_at = cx.env.now + WAIT_TIME;
+        let refused = self.fetches.values_mut().filter(|fetch| fetch.in_flight.is_none() && fetch.attempt_count > 0);
+        for fetch in refused.filter(|fetch| fetch.due_at > due_at) {
+            fetch.due_at = due_at;
+            cx.env.timers.schedule(Timer::Fetch, due_at);
+        }
+    }
+
     /// Handles a reply without a snapshot.
     fn handle_refusal(
         &mut self,
@@ -128,6 +150,7 @@ impl Synchronizer {
         index: OwnerIndex,
         reply: &FetchReply,
     ) {
+        let report_wait = self.get_report_wait(cx, index);
         let Some(fetch) = self.fetches.get_mut(&index).filter(|fetch| fetch.is_in_flight(connection)) else {
             return;
         };
@@ -142,7 +165,7 @@ impl Synchronizer {
             if *reply == FetchReply::Incoming {
                 // The next hop may be this node's own link to the other region, which would carry a second copy.
                 fetch.hint = Some(connection);
-                let expires_at = cx.env.now + WAIT_TIME + MERGE_GRACE;
+                let expires_at = cx.env.now + WAIT_TIME + report_wait + MERGE_GRACE;
                 match cx.links.get(connection).and_then(|link| link.get_direction()) {
                     Some(Direction::Down) => fetch.incoming_below_until = expires_at,
                     Some(Direction::Up) => fetch.incoming_above_until = expires_at,
@@ -156,6 +179,7 @@ impl Synchronizer {
         } else {
             fetch.back_off(cx.env.now);
         }
+        fetch.due_at += report_wait;
         if fetch.has_new_report {
             fetch.due_at = fetch.due_at.min(cx.env.now + MERGE_GRACE);
         }

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use zroute_table::OwnerIndex;
 
 use super::Fetch;
-use crate::durations::PROBE_TIMEOUT;
+use crate::link::Link;
 use crate::network::ConnectionId;
 use crate::sync::{Context, Synchronizer};
 use crate::timers::{NEVER, Time, millis};
@@ -28,7 +28,7 @@ const FIRST_ROTATING_ATTEMPT: u8 = 4;
 /// A fetch then asks another one. Across regions that would often send a second copy of rows that are on their way.
 pub(super) fn get_silence_time(cx: &Context<'_>, connection: ConnectionId) -> Time {
     let link = cx.links.get(connection).filter(|link| link.is_in_region());
-    link.map_or(NEVER, |link| link.last_heard_at + PROBE_TIMEOUT)
+    link.map_or(NEVER, Link::get_hello_deadline)
 }
 
 fn is_heard(cx: &Context<'_>, connection: ConnectionId) -> bool {
@@ -71,7 +71,7 @@ impl Synchronizer {
     }
 
     /// Returns the link toward an owner. If it is unreachable, the first hub of its region is the likeliest holder.
-    fn find_owner_link(&self, cx: &Context<'_>, index: OwnerIndex) -> Option<ConnectionId> {
+    pub(super) fn find_owner_link(&self, cx: &Context<'_>, index: OwnerIndex) -> Option<ConnectionId> {
         let find_hub = || cx.topology.get_graph().ranked_members.get(usize::from(cx.replicas[index].region.0))?.first();
         let holder =
             if cx.topology.get_graph().is_reachable(index) { index } else { cx.topology.get_index(*find_hub()?)? };

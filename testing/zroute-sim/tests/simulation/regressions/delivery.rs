@@ -187,3 +187,15 @@ fn change_arrives_in_two_seconds_although_most_servers_of_the_other_regions_die_
     };
     run_configured_scenario(&[("phx", 9), ("icn", 7), ("gru", 4), ("cdg", 3)], 32, configure, scenario).unwrap();
 }
+
+/// U19.
+#[test]
+fn new_relay_offers_the_stop_that_a_partial_cut_has_lost() -> TestResult {
+    run_scenario(&[("mia", 1), ("ewr", 1), ("den", 1), ("nrt", 1), ("syd", 1), ("fra", 1)], |simulation| {
+        simulation.run_for(seconds(6.0))?;
+        simulation.cut_paths(0, &[0], &[2, 3, 4, 5])?;
+        simulation.run_for(seconds(0.7))?;
+        simulation.stop_instance(0, 0)?;
+        simulation.wait_until(seconds(2.0), |simulation| simulation.is_routed_everywhere(0, &[1])).map(drop)
+    })
+}
