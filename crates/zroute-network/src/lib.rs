@@ -3,6 +3,7 @@
 mod packets;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use packets::{Batch, PacketSender, Route};
@@ -55,6 +56,9 @@ pub trait Network {
 
     /// Returns the number of bytes on `channel` that are queued and not yet transmitted.
     fn get_queued_bytes(&self, connection: ConnectionId, channel: Channel) -> usize;
+
+    /// Tells how much of the round-trip time of `connection` may be the time that its two ends wait for a core.
+    fn set_scheduling_delay(&mut self, _connection: ConnectionId, _delay: Duration) {}
 
     /// Transmits the queued datagrams.
     fn flush(&mut self);

@@ -40,6 +40,7 @@ pub(crate) struct RecordingNetwork {
     pub dialed_addresses: Vec<SocketAddr>,
     pub datagrams: Vec<(ConnectionId, Vec<u8>)>,
     pub messages: Vec<(ConnectionId, Message)>,
+    pub scheduling_delays: Vec<(ConnectionId, Duration)>,
 }
 
 impl Network for RecordingNetwork {
@@ -56,6 +57,9 @@ impl Network for RecordingNetwork {
     }
     fn get_queued_bytes(&self, _: ConnectionId, _: Channel) -> usize {
         0
+    }
+    fn set_scheduling_delay(&mut self, connection: ConnectionId, delay: Duration) {
+        self.scheduling_delays.push((connection, delay));
     }
     fn flush(&mut self) {}
 }

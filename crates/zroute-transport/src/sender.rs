@@ -81,6 +81,10 @@ impl Sender {
         &self.queues[StreamKind::Channel(channel).get_index()]
     }
 
+    pub(crate) fn set_scheduling_delay(&mut self, delay: Duration) {
+        self.congestion.scheduling_delay = delay;
+    }
+
     pub(crate) fn unblock_streams(&mut self) {
         self.queues.iter_mut().for_each(|queue| queue.is_blocked = false);
     }

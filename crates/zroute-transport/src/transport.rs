@@ -274,6 +274,12 @@ impl Network for Transport {
         sender.map_or(0, |sender| sender.get_queue(channel).byte_count)
     }
 
+    fn set_scheduling_delay(&mut self, connection: ConnectionId, delay: Duration) {
+        if let Some(sender) = self.endpoint.connections.get_mut(connection).and_then(|found| found.get_sender_mut()) {
+            sender.set_scheduling_delay(delay);
+        }
+    }
+
     fn flush(&mut self) {
         self.noise_datagrams.flush(&mut self.endpoint.connections, &mut self.endpoint.egress);
         while let Some(slot) = self.quic_datagram_slots.pop() {

@@ -179,7 +179,7 @@ impl Flooder {
             while network.get_queued_bytes(connection, Channel::Bulk) < TRANSPORT_QUEUE_BYTES
                 && let Some(message) = bulk_queue.pop_message(&mut self.bulk_packs)
             {
-                network.send_message(connection, Channel::Bulk, message);
+                cx.links.transmit_message(network, connection, Channel::Bulk, message);
                 if let Some(backlog) = &mut bulk_queue.backlog {
                     backlog.priority_until =
                         (now + BACKLOG_PROGRESS_TIMEOUT).min(backlog.started_at + MAX_BACKLOG_PRIORITY_TIME);

@@ -67,6 +67,20 @@ impl LinkSet {
         self.outbox.push(OutgoingMessage { connection, channel, encoded, is_relayed });
     }
 
+    /// Passes a message to the transport, which would otherwise take the lateness of both ends for a queue on the path.
+    pub(crate) fn transmit_message(
+        &self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        channel: Channel,
+        encoded: Bytes,
+    ) {
+        if let Some(link) = self.links.get(&connection) {
+            network.set_scheduling_delay(connection, self.lateness.get_peak() + link.lateness.get_lateness());
+        }
+        network.send_message(connection, channel, encoded);
+    }
+
     pub(crate) fn flush_outbox(&mut self, env: &mut Environment, network: &mut dyn Network) {
         for OutgoingMessage { connection, channel, encoded, is_relayed } in std::mem::take(&mut self.outbox) {
             let backlog_bytes = network.get_queued_bytes(connection, channel);
@@ -76,7 +90,7 @@ impl LinkSet {
             if channel == Channel::Control && backlog_bytes > MAX_CONTROL_BACKLOG_BYTES {
                 self.close_link(env, connection);
             } else {
-                network.send_message(connection, channel, encoded);
+                self.transmit_message(network, connection, channel, encoded);
             }
         }
         self.closing.drain(..).for_each(|connection| network.close(connection));
@@ -128,5 +142,27 @@ impl LinkSet {
             self.reject_from_link(env, connection, error, &[]);
         }
         is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, RecordingNetwork, START};
+    use crate::timers::millis;
+    use crate::wire::Lateness;
+
+    /// K1071.
+    #[test]
+    fn transport_learns_the_lateness_of_both_ends_with_each_message() {
+        let (mut fixture, mut network, connection) = (Fixture::new(), RecordingNetwork::default(), ConnectionId(1));
+        fixture.connect_neighbor_in_region("peer", "home", connection);
+        let report_lateness = |hello: &mut crate::wire::Hello<'_>| hello.lateness = Lateness::from_duration(millis(40));
+        fixture.receive_modified_hello("peer", "home", connection, report_lateness);
+        fixture.links.set_wake_time(START);
+        fixture.run_link_timers(millis(25));
+        fixture.links.send_message(connection, Channel::Control, &Message::MessageRejected);
+        fixture.links.flush_outbox(&mut fixture.env, &mut network);
+        assert_eq!(network.scheduling_delays, [(connection, millis(65))]);
     }
 }

@@ -112,6 +112,9 @@ pub(crate) struct CongestionController {
     path: PathEstimator,
     pacers: [Pacer; 2],
     local_window: LocalWindow,
+    /// See [`Network::set_scheduling_delay`](zroute_network::Network::set_scheduling_delay). Inside a region it can be
+    /// a hundred times the base RTT.
+    pub(crate) scheduling_delay: Duration,
     policer: PolicerLimit,
     in_flight_bytes: usize,
     last_congestion: Option<Instant>,
@@ -125,6 +128,7 @@ impl CongestionController {
             path: PathEstimator::new(now, handshake_rtt),
             pacers: [Pacer::new(now, &BULK), Pacer::new(now, &SYNC)],
             local_window: LocalWindow::new(now),
+            scheduling_delay: Duration::ZERO,
             policer: PolicerLimit::default(),
             in_flight_bytes: 0,
             last_congestion: None,
@@ -156,9 +160,12 @@ impl CongestionController {
         let remaining_bytes = self.in_flight_bytes.saturating_sub(feedback.lost_bytes as usize);
         self.in_flight_bytes = feedback.in_flight_bytes.map_or(remaining_bytes, |bytes| bytes as usize);
         let send_interval = 2.0 * PACKET_PAYLOAD_BYTES as f64 / self.get_rate(self.get_dominant_class(now));
-        let measurement = self.path.handle_feedback(now, feedback, Duration::from_secs_f64(send_interval));
+        let mut measurement = self.path.handle_feedback(now, feedback, Duration::from_secs_f64(send_interval));
+        if let Some(measurement) = measurement.as_mut().filter(|_| self.is_local()) {
+            measurement.queue_delay = (measurement.queue_delay - self.scheduling_delay.as_secs_f64()).max(0.0);
+        }
         if let Some((rtt, sent_at)) = feedback.best_sample {
-            self.local_window.handle_sample(now, rtt, sent_at, self.path.get_base_rtt());
+            self.local_window.handle_sample(now, rtt, sent_at, self.path.get_base_rtt(), self.scheduling_delay);
         }
         if feedback.lost_bytes > MAX_RANDOM_LOSS_BYTES || measurement.is_some_and(|value| BULK.is_congested(&value)) {
             self.last_congestion = Some(now);

@@ -20,6 +20,8 @@ struct Scenario {
     loss: f64,
     /// Delay that is not a queue of the uplink, as on a busy host.
     foreign_delay: Duration,
+    /// What the protocol reports as the lateness of both ends.
+    scheduling_delay: Duration,
     /// The sender is descheduled for this long after each [`RUN_TIME`].
     stall_time: Duration,
     /// Packets per second that a policer before the uplink admits, after a burst of [`POLICER_BURST_PACKETS`].
@@ -76,6 +78,7 @@ impl Scenario {
             bytes_per_second: 1e12,
             loss: 0.0,
             foreign_delay: Duration::ZERO,
+            scheduling_delay: Duration::ZERO,
             stall_time: Duration::ZERO,
             policer_rate: f64::INFINITY,
         }
@@ -85,7 +88,11 @@ impl Scenario {
         let start = Instant::now();
         let mut random = fastrand::Rng::with_seed(1);
         let create_flow = |&rtt| Flow {
-            controller: CongestionController { random: random.fork(), ..CongestionController::new(start, rtt) },
+            controller: CongestionController {
+                random: random.fork(),
+                scheduling_delay: self.scheduling_delay,
+                ..CongestionController::new(start, rtt)
+            },
             unsent_packets: self.bytes_per_flow.div_ceil(PACKET_PAYLOAD_BYTES),
             in_flight: VecDeque::new(),
         };
@@ -171,6 +178,30 @@ fn local_transfers_that_share_a_bottleneck_keep_its_queue_short() {
         let outcome = Scenario { bytes_per_second: 50e6, ..Scenario::new(class, [2; 38], 2_500_000) }.simulate();
         assert!(outcome.seconds < 2.1 && outcome.max_queue_delay < Duration::from_millis(50), "{outcome:?}");
     }
+}
+
+/// K1071.
+#[test]
+fn local_transfer_between_late_nodes_keeps_its_window() {
+    let delay = Duration::from_millis(60);
+    for class in [Class::Bulk, Class::Sync] {
+        let scenario = Scenario { foreign_delay: delay, ..Scenario::new(class, [1], 2_500_000) };
+        let unreported = scenario.simulate();
+        let reported = Scenario { scheduling_delay: delay, ..scenario }.simulate();
+        assert!(reported.seconds < 1.3 && unreported.seconds > 5.0, "{reported:?} against {unreported:?}");
+    }
+}
+
+#[test]
+fn overestimated_scheduling_delay_adds_no_more_than_itself_to_a_shared_queue() {
+    let scheduling_delay = Duration::from_millis(40);
+    let scenario =
+        Scenario { bytes_per_second: 50e6, scheduling_delay, ..Scenario::new(Class::Bulk, [2; 38], 2_500_000) };
+    let outcome = scenario.simulate();
+    assert!(
+        outcome.seconds < 2.1 && outcome.max_queue_delay < Duration::from_millis(50) + scheduling_delay,
+        "{outcome:?}"
+    );
 }
 
 #[test]
