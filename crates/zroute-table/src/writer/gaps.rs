@@ -9,7 +9,7 @@ use super::{
     Writer,
     heap::Heap,
     rows::{decode_row, get_app, get_record_owner},
-    trie::VALID_TABLE,
+    trie::{Toggle, VALID_TABLE},
     validation::{Blocks, Validation, require},
 };
 use crate::{
@@ -36,6 +36,8 @@ pub(super) struct Gaps {
     /// The listed apps of each owner, and their total number.
     app_hashes: BTreeMap<u16, BTreeSet<u32>>,
     entry_count: usize,
+    /// Up to [`MAX_GAP_ENTRIES`] of those entries, sorted but for the latest. Most commits of a late node publish them again.
+    cached_entries: Vec<u64>,
     /// The published list or gap set.
     pub(super) block: Span,
     /// The entries that the published gap set can still take.
@@ -51,7 +53,27 @@ impl Gaps {
         let is_new =
             !self.overflowed_owners.contains(&owner) && self.app_hashes.entry(owner).or_default().insert(app_hash);
         self.entry_count += usize::from(is_new);
+        if is_new && self.cached_entries.len() < MAX_GAP_ENTRIES {
+            self.cached_entries.push(entry);
+        }
         is_new
+    }
+
+    /// Returns whether `owner` has a gap, and the loss of a row of the app with `app_hash` would add an entry.
+    fn lacks_entry(&self, app_hash: u32, owner: u16) -> bool {
+        self.owners.contains(&owner)
+            && !self.overflowed_owners.contains(&owner)
+            && !self.app_hashes.get(&owner).is_some_and(|hashes| hashes.contains(&app_hash))
+    }
+
+    /// Returns the sorted entries, of which there are at most [`MAX_GAP_ENTRIES`].
+    fn sort_entries(&mut self) -> &[u64] {
+        if self.cached_entries.len() != self.entry_count {
+            self.cached_entries = self.iter_entries().map(|(hash, owner)| encode_gap_entry(hash, owner)).collect();
+        }
+        // The stable sort merges the latest entries into the sorted ones in linear time.
+        self.cached_entries.sort();
+        &self.cached_entries
     }
 
     /// Yields the app's hash and the owner of each entry.
@@ -117,12 +139,16 @@ impl Writer {
 
     /// Lets empty answers be fresh again where all gaps have closed. The changes that closed them must be committed.
     pub fn release_closed_gaps(&mut self) {
-        let Gaps { owners, has_closed_gap, app_hashes, entry_count, overflowed_owners, .. } = &mut self.gaps;
+        let Gaps { owners, has_closed_gap, app_hashes, entry_count, cached_entries, overflowed_owners, .. } =
+            &mut self.gaps;
         if !std::mem::take(has_closed_gap) {
             return;
         }
-        let released = app_hashes.extract_if(.., |owner, _| !owners.contains(owner));
-        let released = Vec::from_iter(released.flat_map(|(_, hashes)| hashes));
+        let released = BTreeMap::from_iter(app_hashes.extract_if(.., |owner, _| !owners.contains(owner)));
+        if !released.is_empty() {
+            cached_entries.retain(|&entry| !released.contains_key(&decode_gap_entry(entry).1));
+        }
+        let released = Vec::from_iter(released.into_values().flatten());
         *entry_count -= released.len();
         let has_ended_overflow = overflowed_owners.extract_if(.., |owner| !owners.contains(owner)).count() > 0;
         if !released.is_empty() && *entry_count > MAX_GAP_ENTRIES && self.topology.gap_list.get_set_offset().is_some() {
@@ -148,7 +174,11 @@ impl Writer {
         if self.gaps.owners.is_empty() {
             return;
         }
-        let unindexed = self.rows.toggles.iter().filter(|toggle| toggle.is_removal);
+        // A bulk write mostly rewrites rows of one app, and no row of a listed app has to be read.
+        let lacks_entry = |toggle: &Toggle| {
+            self.gaps.lacks_entry(toggle.kind.convert_hash(toggle.app_hash), toggle.entry.get_owner())
+        };
+        let unindexed = self.rows.toggles.iter().filter(|toggle| toggle.is_removal && lacks_entry(toggle));
         let unindexed = unindexed.map(|toggle| (toggle.entry.get_offset(), toggle.kind)).filter(|&(offset, kind)| {
             self.is_lost_in_gap(offset, |previous, row| {
                 row.metadata == previous.metadata
@@ -213,7 +243,7 @@ impl Writer {
             || entry_count > 0 && self.reserve_words(0, word_count, insertion_count, self.rows.toggles.len()).is_err()
         {
             self.gaps.overflowed_owners.extend(std::mem::take(&mut self.gaps.app_hashes).into_keys());
-            self.gaps.entry_count = 0;
+            (self.gaps.entry_count, self.gaps.cached_entries) = Default::default();
         }
         let (mut covers_all_apps, mut entries) = (!self.gaps.overflowed_owners.is_empty(), Span::default());
         let previous = std::mem::take(&mut self.gaps.block);
@@ -227,10 +257,7 @@ impl Writer {
                 self.gaps.iter_entries().for_each(|(hash, _)| update_gap_slot(&mut self.heap, offset, hash, 1, None));
                 (covers_all_apps, entries, self.gaps.spare_slot_count) = (true, Span { offset, count: 0 }, entry_count);
             } else {
-                let mut list =
-                    Vec::from_iter(self.gaps.iter_entries().map(|(hash, owner)| encode_gap_entry(hash, owner)));
-                list.sort();
-                self.heap.memory.store_all(offset, list);
+                self.heap.memory.store_all(offset, self.gaps.sort_entries().iter().copied());
                 entries = self.gaps.block;
             }
         }
