@@ -49,6 +49,9 @@ const REWRITES_PER_RETENTION: u32 = 8;
 /// A file is not rewritten within this time of its start, unless it has [`MAX_FILE_RATIO`] times the table's size.
 const MIN_REWRITE_INTERVAL: Duration = millis(120_000);
 const MAX_FILE_RATIO: usize = 3;
+/// All nodes record the same changes, so their files outgrow the table together, as in a bulk write. Each then waits for its
+/// own share of this time.
+const MAX_REWRITE_JITTER_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DiskState {
@@ -98,6 +101,8 @@ struct FileProgress {
     /// See [`CheckpointWrite::table_bytes`].
     table_bytes: usize,
     started_at: Time,
+    /// When the file was first found larger than the table.
+    exceeded_table_at: Option<Time>,
     /// [`Recorder::clock_offset`] at that time.
     clock_offset: Duration,
 }
@@ -106,6 +111,11 @@ impl FileProgress {
     /// Returns whether the changes take longer to replay than the rewrite's pages.
     fn is_outgrown(&self, env: &Environment) -> bool {
         self.changed_bytes > self.rewritten_bytes.max(env.config.page_limits.max_page_bytes)
+    }
+
+    fn observe_table_size(&mut self, now: Time, table_bytes: usize) {
+        let exceeds_table = self.rewritten_bytes + self.changed_bytes >= table_bytes;
+        self.exceeded_table_at = exceeds_table.then(|| self.exceeded_table_at.unwrap_or(now));
     }
 
     /// Returns when the changes call for a rewrite. Unless the table is small, one is expensive: it gains nothing after
@@ -117,7 +127,10 @@ impl FileProgress {
             _ if !self.is_outgrown(env) => NEVER,
             _ if table_bytes <= MAX_PAGE_BYTES => env.now,
             0 => NEVER,
-            1..MAX_FILE_RATIO => self.started_at + MIN_REWRITE_INTERVAL,
+            1..MAX_FILE_RATIO => {
+                let due_at = self.exceeded_table_at.unwrap_or(env.now).max(self.started_at + MIN_REWRITE_INTERVAL);
+                due_at + millis(env.id.0 % MAX_REWRITE_JITTER_MS)
+            }
             _ => env.now,
         }
     }
@@ -494,6 +507,7 @@ impl ReplicaStore {
         get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
     ) -> Time {
         let Some(mut recorder) = self.checkpoint.take() else { return NEVER };
+        recorder.file.observe_table_size(env.now, self.count_table_bytes());
         if self.get_rewrite_time(env, &recorder) <= env.now {
             self.begin_file(env, &mut recorder);
         }
@@ -699,6 +713,26 @@ mod tests {
                 .get_outgrown_time(env, 50 << 20)
         };
         let times = [get_time(0, 40), get_time(40, 30), get_time(40, 50), get_time(40, 110)];
-        assert_eq!(times, [NEVER, NEVER, env.now + MIN_REWRITE_INTERVAL, env.now]);
+        let jitter = millis(env.id.0 % MAX_REWRITE_JITTER_MS);
+        assert_eq!(times, [NEVER, NEVER, env.now + MIN_REWRITE_INTERVAL + jitter, env.now]);
+    }
+
+    /// K1071.
+    #[test]
+    fn nodes_whose_files_outgrow_the_table_together_rewrite_them_at_different_times() {
+        let (env, table_bytes) = (&mut Fixture::new().env, 50 << 20);
+        let mut file = FileProgress { changed_bytes: table_bytes, ..FileProgress::default() };
+        let exceeded_at = 2 * MIN_REWRITE_INTERVAL;
+        for now in [exceeded_at, exceeded_at + millis(30_000)] {
+            file.observe_table_size(now, table_bytes);
+            env.now = now;
+        }
+        // A rewrite of 400,000 rows takes 4 s.
+        let mut counts_by_interval = [0; MAX_REWRITE_JITTER_MS as usize / 4000];
+        for index in 0..3000 {
+            env.id = NodeId::from_name(&format!("iad-{index}"));
+            counts_by_interval[(file.get_outgrown_time(env, table_bytes) - exceeded_at).as_secs() as usize / 4] += 1;
+        }
+        assert!(counts_by_interval.iter().all(|count| *count < 300), "{counts_by_interval:?}");
     }
 }
