@@ -18,7 +18,7 @@ use crate::data::stream::{PrefixValidation, Validation};
 use crate::data::transaction::TransactionHeader;
 use crate::durations::{TOLERATED_PAUSE, assert_ascending};
 use crate::encoding::{HashMap, get_checksum};
-use crate::identity::dots::WriterId;
+use crate::identity::dots::{DotSet, WriterId};
 use crate::limits::{MAX_COMPRESSED_PENDING_BYTES, MAX_OWNER_PENDING_BYTES, PART_BYTES};
 use crate::network::ConnectionId;
 use crate::rejection::{InputError, RejectionReason};
@@ -143,6 +143,17 @@ impl PartialTransactions {
         self.transactions.get(key).is_some_and(|partial| validation.advance(&partial.prefix))
     }
 
+    /// Drops the transactions of `owner` that sync has delivered. `seen` has the dots of its replica.
+    fn remove_delivered(&mut self, owner: OwnerIndex, seen: &DotSet) {
+        let keys = self.transactions.range((owner, WriterId(0), 0, 0, 0, 0)..).map(|(key, _)| *key);
+        let is_delivered = |&(_, writer, first_version, change_count, ..): &TransactionKey| {
+            seen.contains_range(writer.get_dots(first_version..first_version + u64::from(change_count)))
+        };
+        for key in Vec::from_iter(keys.take_while(|key| key.0 == owner).filter(is_delivered)) {
+            self.remove(key);
+        }
+    }
+
     /// Drops the expired transactions, and returns when the next one expires.
     pub(super) fn remove_expired(&mut self, now: Time) -> Time {
         let expired = self.transactions.iter().filter(|(_, partial)| partial.updated_at + PART_TIMEOUT <= now);
@@ -201,12 +212,18 @@ impl Flooder {
             return self.handle_duplicate_part(cx, connection, index, part);
         }
         let (key, transaction_bytes) = (create_key(index, &part), part.part_count as usize * PART_BYTES);
-        if self.partial.contains(key, part.position) {
+        let is_first_part = !self.partial.contains_transaction(key);
+        if self.partial.contains(key, part.position)
+            || (is_first_part && cx.replicas.has_pending_transaction(index, &header))
+        {
             cx.env.counters.duplicate_items += 1;
             return Ok(());
         }
+        if is_first_part {
+            self.partial.remove_delivered(index, cx.replicas[index].replica.get_seen());
+        }
         if !self.partial.reserve_memory(key, transaction_bytes, || cx.replicas.count_compressed_bytes()) {
-            cx.replicas.defer_transaction(cx.env, index, &header, "incomplete transactions");
+            cx.replicas.drop_transaction(cx.env, index, &header, "incomplete transactions");
             return Ok(());
         }
         let is_relayed = cx.links.get_neighbor_id(connection).is_some_and(|sender| sender != header.owner);
@@ -227,12 +244,12 @@ impl Flooder {
             return Err(RejectionReason::Malformed.with_detail(detail));
         }
         let (staged_bytes, withheld_parts) = (validation.get_staged_bytes(), Some(partial.withheld_parts));
-        if cx.replicas.has_staging_capacity(index, staged_bytes) {
+        if cx.replicas.has_capacity_for_parts(index, staged_bytes) {
             let pending =
                 UnvalidatedTransaction { index, source: connection, withheld_parts, staged_bytes, validation };
             self.start_validation(cx, pending);
         } else {
-            cx.replicas.defer_transaction(cx.env, index, &header, "staged bytes");
+            cx.replicas.drop_transaction(cx.env, index, &header, "staged bytes");
         }
         Ok(())
     }

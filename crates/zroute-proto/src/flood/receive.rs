@@ -103,7 +103,7 @@ impl Flooder {
             return Ok(());
         }
         if is_staged && !cx.replicas.has_staging_capacity(index, staged_bytes) {
-            cx.replicas.defer_transaction(cx.env, index, &header, "staged bytes");
+            cx.replicas.drop_transaction(cx.env, index, &header, "staged bytes");
             return Ok(());
         }
         // The size of a live item bounds its decompressed length.

@@ -9,6 +9,9 @@ use crate::limits::PART_BYTES;
 use crate::replicas::UnvalidatedTransaction;
 use crate::timers::Timer;
 
+/// The frames of one slice. They take about as long as applying the changes of one frame, so validation stays ahead of that.
+const SLICE_FRAME_COUNT: usize = 4;
+
 /// Returns whether a transaction or part has a version of one that this node has rejected. It is then
 /// dropped: no version set would recognize it, so forwarding it could make it circulate.
 pub(super) fn is_quarantined(cx: &Context<'_>, index: OwnerIndex, header: &TransactionHeader) -> bool {
@@ -16,7 +19,7 @@ pub(super) fn is_quarantined(cx: &Context<'_>, index: OwnerIndex, header: &Trans
 }
 
 impl Flooder {
-    /// Validates large transactions in the order of their arrival.
+    /// Validates one large transaction at a time.
     pub(super) fn start_validation(&mut self, cx: &mut Context<'_>, pending: UnvalidatedTransaction) {
         if cx.replicas.has_unvalidated() {
             cx.replicas.push_unvalidated(pending, false);
@@ -53,8 +56,12 @@ impl Flooder {
         }
     }
 
-    /// Continues the oldest validation, or else that of an incomplete transaction or of a duplicate.
     pub(crate) fn validate_next_slice(&mut self, cx: &mut Context<'_>) {
+        (0..SLICE_FRAME_COUNT).for_each(|_| self.validate_next_frame(cx));
+    }
+
+    /// Continues the first queued validation, or else that of an incomplete transaction or of a duplicate.
+    fn validate_next_frame(&mut self, cx: &mut Context<'_>) {
         if let Some(pending) = cx.replicas.pop_unvalidated() {
             self.advance_validation(cx, pending);
         } else if self.partial.validate_next_slice() {

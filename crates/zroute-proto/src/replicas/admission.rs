@@ -6,7 +6,7 @@ use zroute_table::{OwnerIndex, State};
 use super::ReplicaStore;
 use crate::data::change::{Change, ChangeIter};
 use crate::data::stream::{MAX_WINDOW_BYTES, Validation};
-use crate::data::transaction::Transaction;
+use crate::data::transaction::{Transaction, TransactionHeader};
 use crate::environment::Environment;
 use crate::limits::{MAX_OWNER_PENDING_BYTES, MAX_PENDING_BYTES, OWNER_LIVE_RATE};
 use crate::network::ConnectionId;
@@ -32,6 +32,13 @@ pub(crate) struct UnvalidatedTransaction {
     pub withheld_parts: Option<Vec<Bytes>>,
     pub staged_bytes: usize,
     pub validation: Validation,
+}
+
+impl UnvalidatedTransaction {
+    /// Returns whether some of it is forwarded only after its validation.
+    fn is_withheld(&self) -> bool {
+        self.withheld_parts.as_ref().is_none_or(|parts| !parts.is_empty())
+    }
 }
 
 impl ReplicaStore {
@@ -60,11 +67,19 @@ impl ReplicaStore {
             || self.members[index].live_limiter.admit(now, RECEIVER_LIVE_RATE, byte_count).is_ok()
     }
 
-    /// A transaction whose validation `has_begun` stays first, so that the ids of the others take no memory yet.
+    /// A transaction whose validation `has_begun` stays first, so that the ids of the others take no memory yet. Those that
+    /// other nodes wait for follow it.
     pub(crate) fn push_unvalidated(&mut self, pending: UnvalidatedTransaction, has_begun: bool) {
         self.members[pending.index].staged_bytes += pending.staged_bytes;
         self.staged_bytes += pending.staged_bytes;
-        if has_begun { self.unvalidated.push_front(pending) } else { self.unvalidated.push_back(pending) }
+        let position = match has_begun {
+            true => Some(0),
+            false if pending.is_withheld() => {
+                (1..self.unvalidated.len()).find(|&position| !self.unvalidated[position].is_withheld())
+            }
+            false => None,
+        };
+        self.unvalidated.insert(position.unwrap_or(self.unvalidated.len()), pending);
     }
 
     pub(crate) fn pop_unvalidated(&mut self) -> Option<UnvalidatedTransaction> {
@@ -78,6 +93,13 @@ impl ReplicaStore {
         !self.unvalidated.is_empty()
     }
 
+    /// Returns whether the transaction of `header` waits for validation or application.
+    pub(crate) fn has_pending_transaction(&self, index: OwnerIndex, header: &TransactionHeader) -> bool {
+        let unvalidated = self.unvalidated.iter().map(|pending| &pending.validation.header);
+        self.members[index].staged_bytes > 0
+            && unvalidated.chain(self.staged.iter().map(|staged| &staged.header)).any(|other| other == header)
+    }
+
     /// Returns the compressed length of the large transactions that wait for validation or application.
     pub(crate) fn count_compressed_bytes(&self) -> usize {
         let unvalidated = self.unvalidated.iter().map(|pending| pending.validation.get_encoded().len());
@@ -85,9 +107,18 @@ impl ReplicaStore {
     }
 
     pub(crate) fn has_staging_capacity(&self, index: OwnerIndex, byte_count: usize) -> bool {
-        self.members[index].staged_bytes + byte_count <= MAX_OWNER_PENDING_BYTES
-            && (self.staged_bytes + byte_count <= MAX_PENDING_BYTES
-                || self.staged_bytes + byte_count <= MAX_PENDING_BYTES + self.count_unexpanded_bytes())
+        self.members[index].staged_bytes + byte_count <= MAX_OWNER_PENDING_BYTES && self.has_staging_memory(byte_count)
+    }
+
+    /// Like [`Self::has_staging_capacity`] for a transaction whose parts have had their memory reserved. It may exceed its
+    /// owner's budget, so that a largest transaction can follow another.
+    pub(crate) fn has_capacity_for_parts(&self, index: OwnerIndex, byte_count: usize) -> bool {
+        self.members[index].staged_bytes < MAX_OWNER_PENDING_BYTES && self.has_staging_memory(byte_count)
+    }
+
+    fn has_staging_memory(&self, byte_count: usize) -> bool {
+        self.staged_bytes + byte_count <= MAX_PENDING_BYTES
+            || self.staged_bytes + byte_count <= MAX_PENDING_BYTES + self.count_unexpanded_bytes()
     }
 
     /// Returns the staged bytes that take no memory, because their transactions stay compressed but for one slice.
@@ -177,7 +208,6 @@ mod tests {
     use super::*;
     use crate::data::change::Content;
     use crate::data::change_set::ChangeSet;
-    use crate::data::transaction::TransactionHeader;
     use crate::fixture::{Fixture, WRITER, create_changes, create_writer_record};
 
     #[test]

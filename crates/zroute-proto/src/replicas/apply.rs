@@ -7,6 +7,7 @@ use zroute_table::OwnerIndex;
 
 use super::owner_state::{Confirmation, OwnerState};
 use super::saved_state::estimate_entry_bytes;
+use super::staged_queue::Lane;
 use super::{ChangeSource, ReplicaStore};
 use crate::data::change::{Change, ChangeIter, MAX_CHANGE_BYTES};
 use crate::data::store::RowChange;
@@ -58,6 +59,8 @@ impl StagedTransaction {
 /// The progress of one slice of staged changes.
 #[derive(Debug, Default)]
 pub(crate) struct StagedSlice {
+    /// The lane that has its turn, and the changes that it has had.
+    lane: Lane,
     change_count: u64,
     /// Time until the next slice.
     delay: Duration,
@@ -65,7 +68,7 @@ pub(crate) struct StagedSlice {
 
 impl StagedSlice {
     pub(crate) fn new(delay: Duration) -> Self {
-        Self { change_count: 0, delay }
+        Self { delay, ..Self::default() }
     }
 }
 
@@ -100,7 +103,7 @@ impl ReplicaStore {
         let staged = StagedTransaction { index, header, changes, next_version, staged_bytes, is_deferred: false };
         self.members[index].staged_bytes += staged_bytes;
         self.staged_bytes += staged_bytes;
-        self.staged.push_back(staged);
+        self.staged.push_transaction(staged, env.own_index);
         env.timers.schedule(Timer::Staged, env.now);
     }
 
@@ -124,17 +127,28 @@ impl ReplicaStore {
         self.live.discard_owner(index);
         self.gap_owners.retain(|owner| *owner != index);
         self.unvalidated.retain(|pending| pending.index != index);
-        self.staged.retain(|staged| staged.index != index);
+        self.staged.discard_owner(index);
         self.sliced_owners.remove(&index);
         self.members[index].is_sliced = false;
         self.staged_bytes -= std::mem::take(&mut self.members[index].staged_bytes);
     }
 
+    fn pop_staged(&mut self, slice: &mut StagedSlice) -> Option<StagedTransaction> {
+        loop {
+            if slice.change_count < MAX_ATOMIC_CHANGES as u64
+                && let Some(staged) = self.staged.pop_transaction(slice.lane)
+            {
+                return Some(staged);
+            }
+            (slice.lane, slice.change_count) = (slice.lane.get_next()?, 0);
+        }
+    }
+
     /// Gives one staged transaction its turn and returns true, or commits `slice` if that is complete.
     ///
-    /// A slice has about [`MAX_ATOMIC_CHANGES`] changes, and never splits a transaction of up to that size.
+    /// A slice has about [`MAX_ATOMIC_CHANGES`] changes of each [`Lane`], and never splits a transaction of up to that size.
     pub(crate) fn apply_next_staged(&mut self, env: &mut Environment, slice: &mut StagedSlice) -> bool {
-        let Some(mut staged) = self.staged.pop_front_if(|_| slice.change_count < MAX_ATOMIC_CHANGES as u64) else {
+        let Some(mut staged) = self.pop_staged(slice) else {
             self.commit_slice(env, slice);
             return false;
         };
@@ -144,7 +158,7 @@ impl ReplicaStore {
             if self.is_awaiting_table_space(staged.index) {
                 self.defer_staged(env, &mut staged);
             }
-            self.staged.push_back(staged);
+            self.staged.push_transaction(staged, env.own_index);
             return true;
         }
         let end = staged.header.get_versions().end;
@@ -188,7 +202,7 @@ impl ReplicaStore {
                 if staged.is_started() && staged.index != env.own_index {
                     self.sliced_owners.insert(staged.index);
                 }
-                self.staged.push_back(staged);
+                self.staged.push_transaction(staged, env.own_index);
                 return true;
             }
             if is_large {

@@ -73,7 +73,21 @@ impl ReplicaStore {
         self.report_excess(env, index, budget);
     }
 
-    /// Leaves a transaction to sync.
+    /// Leaves a transaction to sync, because others take the memory in which it would wait.
+    ///
+    /// Its owner is not masked: as with a transaction that a link has dropped, the summaries tell whether a stop is missing.
+    pub(crate) fn drop_transaction(
+        &mut self,
+        env: &mut Environment,
+        index: OwnerIndex,
+        header: &TransactionHeader,
+        budget: &'static str,
+    ) {
+        self.report_excess(env, index, budget);
+        self.request_fetch(index, header.get_dots().into(), FLOOD_GRACE);
+    }
+
+    /// Leaves a transaction to sync, and masks its owner until that has delivered it.
     pub(crate) fn defer_transaction(
         &mut self,
         env: &mut Environment,

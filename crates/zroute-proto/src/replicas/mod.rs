@@ -26,6 +26,7 @@ mod settings;
 mod space;
 #[cfg(test)]
 mod space_tests;
+mod staged_queue;
 mod standing_pass;
 #[cfg(test)]
 mod tests;
@@ -42,7 +43,6 @@ use zroute_table::{CapacityError, OwnerIndex, Writer};
 
 pub(crate) use self::admission::UnvalidatedTransaction;
 pub(crate) use self::apply::StagedSlice;
-use self::apply::StagedTransaction;
 use self::checkpoint::{DetachedReplicas, Recorder, ShownDots};
 use self::live::LiveQueue;
 pub(crate) use self::live_boot::BootEvidence;
@@ -52,6 +52,7 @@ pub(crate) use self::replies::{MERGED_SLICE_ENTRIES, MergeOutcome};
 pub(crate) use self::saved_state::RestoredMember;
 pub(crate) use self::saved_state::SavedState;
 pub use self::saved_state::{can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
+use self::staged_queue::StagedQueue;
 use self::standing_pass::StandingPass;
 use self::transfers::Transfers;
 use self::unknown_writers::HeldTransactions;
@@ -120,8 +121,8 @@ pub(crate) struct ReplicaStore {
     live: LiveQueue,
     /// The owners that have had a gap after a transaction since the last commit of transactions, possibly repeated.
     gap_owners: Vec<OwnerIndex>,
-    /// Validated transactions that are applied one slice at a time, in turns.
-    staged: VecDeque<StagedTransaction>,
+    /// Validated transactions that are applied one slice at a time.
+    staged: StagedQueue,
     staged_bytes: usize,
     /// Other owners of which a transaction is partly applied.
     sliced_owners: HashSet<OwnerIndex>,
@@ -178,7 +179,7 @@ impl ReplicaStore {
             unvalidated: VecDeque::new(),
             live: LiveQueue::default(),
             gap_owners: Vec::new(),
-            staged: VecDeque::new(),
+            staged: StagedQueue::default(),
             staged_bytes: 0,
             sliced_owners: HashSet::default(),
             held: HeldTransactions::default(),

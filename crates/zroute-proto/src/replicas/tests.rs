@@ -45,6 +45,18 @@ fn owner_is_routed_only_once_the_replica_covers_its_answer() {
     assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Routable, 0));
 }
 
+/// K1072.
+#[test]
+fn transaction_without_memory_to_wait_in_is_fetched_and_does_not_mask_its_owner() {
+    let (mut fixture, index) = create_answered_owner();
+    apply_transaction(&mut fixture, index, 0);
+    let (Fixture { env, replicas, .. }, header) = (&mut fixture, create_transaction(1).header);
+    replicas.drop_transaction(env, index, &header, "staged bytes");
+    let expected = ReplicaEvent::FetchNeeded { index, target: header.get_dots().into(), grace: FLOOD_GRACE };
+    assert_eq!(std::iter::from_fn(|| replicas.poll_event()).last(), Some(expected));
+    assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Routable, 0));
+}
+
 #[test]
 fn unverified_death_keeps_last_known_rows_and_a_verified_one_hides_them() {
     let (mut fixture, index) = create_answered_owner();

@@ -130,6 +130,46 @@ fn endless_incomplete_transactions_are_deferred_and_expire() {
     assert_eq!(fixture.count_rows(FAULTY), ROW_COUNT);
 }
 
+/// Returns the parts of a transaction of [`FAULTY`] with 40 MB of changes, which compress to a few parts.
+fn create_large_parts(round: usize) -> Vec<Bytes> {
+    let (ids, offset) = (create_ids(&format!("r{round}-"), 2 * ROW_COUNT), (round * 2 * ROW_COUNT) as u64);
+    let metadata = postcard::to_stdvec(&[("key", "x".repeat(1000))][..]).unwrap();
+    let mut changes = create_upserts(&ids);
+    changes.iter_mut().flat_map(|change| &mut change.content).for_each(|content| content.metadata = &metadata);
+    let transaction = create_transaction(FAULTY, offset, &changes);
+    Part::split(&create_header(FAULTY, offset, ids.len()), &transaction).map(|part| part.encode()).collect()
+}
+
+/// K1072.
+#[test]
+fn second_large_transaction_waits_for_the_first_and_a_third_is_left_to_sync() {
+    let mut fixture = Fixture::start();
+    send_parts(&mut fixture, FAULTY, &Vec::from_iter((0..3).flat_map(create_large_parts)));
+    assert_eq!((fixture.count_rows(FAULTY), fixture.rejections.len()), (4 * ROW_COUNT, 1));
+    assert_eq!(fixture.node.get_status().fetch_count, 1);
+}
+
+/// K1072.
+#[test]
+fn parts_that_arrive_again_before_their_transaction_is_applied_are_not_assembled_again() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    send_parts(&mut fixture, FAULTY, &[parts.clone(), parts].concat());
+    let counter = fixture.node.get_counters().into_iter().find(|counter| counter.name == "assembled_transactions");
+    assert_eq!((counter.unwrap().value, fixture.count_rows(FAULTY)), (1, ROW_COUNT));
+}
+
+/// K1072.
+#[test]
+fn incomplete_transaction_whose_versions_have_arrived_leaves_its_memory_to_the_next() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    let part = Part { part_count: ((60 << 20) / PART_BYTES) as u32, ..Part::decode(&parts[0]).unwrap() };
+    send_parts(&mut fixture, HEALTHY, &[part.encode()]);
+    send_parts(&mut fixture, FAULTY, &parts);
+    let header = create_header(FAULTY, ROW_COUNT as u64, ROW_COUNT);
+    send_parts(&mut fixture, HEALTHY, &[Part { header, ..part }.encode()]);
+    assert_eq!((fixture.count_rows(FAULTY), fixture.rejections.len()), (ROW_COUNT, 0));
+}
+
 #[test]
 fn offered_parts_are_requested_once_and_only_after_the_primary_path_stalls() {
     let (mut fixture, parts) = (Fixture::start(), create_parts(1));
