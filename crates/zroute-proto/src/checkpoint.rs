@@ -54,7 +54,7 @@ pub(crate) struct RowPage {
     pub node: String,
     pub region: String,
     pub live_boot_id: u64,
-    /// The Unix time from which the fleet may have purged the owner.
+    /// Release 0.4.0 ignores the page from this Unix time on. Later ones write `u64::MAX`, and do not read it.
     pub expires_at_ms: u64,
     pub is_first: bool,
     pub is_last: bool,

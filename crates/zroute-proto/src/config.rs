@@ -11,7 +11,7 @@ use zroute_table::Writer;
 use crate::data::label::InvalidLabel;
 use crate::limits::MAX_PAGE_BYTES;
 use crate::log::Replay;
-use crate::stored_member::StoredMember;
+use crate::stored_member::{PurgedName, StoredMember};
 
 /// Bound on the flush intervals. A hello may leave one interval early, so they stay well below the hello interval.
 const MAX_FLUSH_US: u32 = 100_000;
@@ -29,8 +29,11 @@ pub struct Config {
     pub has_bound_address: bool,
     /// Identifies, within the host's boot, an exclusive lock that this process holds until it ends.
     pub lock_id: Option<u64>,
-    /// A hash of the cluster's name. A table that was written under another is not resumed.
+    /// A hash of the cluster's name. A table or a checkpoint that was written under another is not used.
     pub cluster_id: u32,
+    /// [`Replay::get_table_id`] of a log that the driver has accepted for this cluster. That table and the checkpoint
+    /// belong to the log, so they are used under any `cluster_id`, as after a rename of the cluster.
+    pub logged_table_id: Option<u64>,
     /// Found a cluster if the disk is empty and no seed answers.
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
@@ -86,6 +89,7 @@ impl Config {
             has_bound_address: true,
             lock_id: None,
             cluster_id: 0,
+            logged_table_id: None,
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,
@@ -232,6 +236,9 @@ pub struct Contacts {
     /// Those members, and the removed ones. Releases up to 0.2.0 stored none.
     #[serde(default)]
     pub members: Vec<StoredMember>,
+    /// The last names that this node has purged without a removal, oldest first.
+    #[serde(default)]
+    pub purged_names: Vec<PurgedName>,
     /// The driver has read these from a copy of the file that it wrote, so the disk may be a backup.
     #[serde(skip)]
     pub is_copy: bool,

@@ -80,7 +80,7 @@ pub use topology::RecordInterner;
 pub use writer::{CheckTask, CheckUpdate, HealthAges};
 
 pub use storage::Usage;
-pub use stored_member::StoredMember;
+pub use stored_member::{PurgedName, StoredMember};
 pub use timers::Time;
 pub use wire::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, Phase, SurveyReport};
 use zroute_network as network;

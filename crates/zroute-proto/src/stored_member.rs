@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::data::label::NodeId;
 use crate::identity::dots::WriterId;
+use crate::identity::removal::OwnerRole;
 use crate::wire::{LinkRecord, MapEntry, RESTORED_SEQUENCE, Removal, ReportedDeath, WriterRemoval};
 
 /// One entry of [`Contacts::members`](crate::Contacts::members).
@@ -46,6 +48,14 @@ impl PartialEq for StoredMember {
             && (Arc::ptr_eq(left, right)
                 || (&left.node, &left.region, left.address) == (&right.node, &right.region, right.address))
     }
+}
+
+/// One entry of [`Contacts::purged_names`](crate::Contacts::purged_names).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgedName {
+    pub(crate) id: NodeId,
+    /// It requests the removal of the purged versions, and not of the member.
+    pub(crate) removal: Removal,
 }
 
 /// The stored form, which does not change with the wire protocol.
@@ -97,7 +107,7 @@ impl RemovalFields {
         let mut removal = Removal::default();
         removal.remove_member((self.version_end > 0).then_some((WriterId::LEGACY, self.version_end)));
         if !matches!(self.state, LegacyRemovalState::Active) {
-            removal.join_as_owner(&removal.clone(), false);
+            removal.join_as_owner(&removal.clone(), OwnerRole::Survivor);
         }
         removal
     }

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::datagram::{Congestion, Datagram, Hello, Lateness, Padding, StandbyHello, split_items};
-pub(crate) use self::extension::decode_item_origin;
 pub use self::extension::{FIRST_UNKNOWN_KIND, UnknownFields};
+pub(crate) use self::extension::{SPACE_SHORTAGE_KIND, decode_item_origin};
 pub use self::fetch::{FetchReply, FetchRequest};
 pub use self::heartbeat::{
     DelayReport, HeartbeatPacket, HeartbeatSection, HistoryId, NamedAge, ProcessId, RosterId, StopOrigin, Summary,

@@ -11,7 +11,9 @@ A step back is ignored, since a late expiry loses no row.
 
 **Test.** `clock_corrected_after_start_expires_the_checkpoint.py`.
 
-## U6 stays open
+## U6
+
+[Its fix](u6-clock-expires-checkpoint.md) has since deleted the expiry, and this rule with it. The earlier reasoning follows.
 
 A clock that is wrong by `retention` at the reboot itself, or for all of the run before it, still decides which pages are used. `clock_ahead_at_reboot_expires_the_checkpoint.py` shows it.
 These designs were reasoned through, and none was built:

@@ -9,11 +9,14 @@ Got: it becomes a conflict on every server, and its app gets fresh empty answers
 Cause: `purge_rows` (zroute-proto/src/replicas/membership.rs) leaves the owner's pages in the checkpoint, where they
 expire only with `retention`. The peer restores them as a concurrent history, and `iter_possible_deletes`
 (identity/history.rs) applies its replacement to the new server's rows, although the removal hides that writer.
+With --stop, the removed server has also stopped an instance with the id that the new one runs.
 --control omits the writes that exceed the limit, so no server purges the rows.
 """
 
-# case: open K1106
+# case: fixed K1106
+# case: fixed K1106 -- --stop
 
+import sys
 import time
 
 from disks import delete_state
@@ -26,6 +29,8 @@ with Fleet(3, extra_arguments=["--max-table-rows=900"]) as fleet:
     server, *peers = fleet.nodes
     rows = [{key: value for key, value in row.items() if key != "op"} for row in make_bulk_upserts(800)]
     assert server.send_request("PUT", "/v1/instances", {"instances": rows})[0] == 200
+    if "--stop" in sys.argv:
+        server.commit_changes([make_upsert("web-1", "web", "stopped")])
     fleet.wait_for_equal_digests(20)
     server.simulate_reboot()
     wait_until(lambda: all(is_dead(peer, server) for peer in peers), 30, "the server counts as dead")

@@ -12,7 +12,7 @@ and `Removal::join_as_owner` (identity/removal.rs) revokes the hidden writers fo
 --control deletes the log instead.
 """
 
-# case: open K1100
+# case: fixed K1100
 
 import time
 

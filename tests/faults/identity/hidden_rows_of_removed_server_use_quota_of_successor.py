@@ -11,7 +11,7 @@ Cause: `get_applied_size` (zroute-proto/src/writer/plan.rs) counts rows with the
 --control gives the new server another name. With --restarts, it omits the restarts instead.
 """
 
-# case: open K1105
+# case: fixed K1105
 
 import sys
 import time

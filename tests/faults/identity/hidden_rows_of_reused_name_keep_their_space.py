@@ -10,7 +10,7 @@ Cause: crates/zroute-proto/src/node/membership.rs:137 purges for a shortage only
 deletes hidden rows only after `retention` (writer/identity.rs:252), by a timer that each of its restarts resets.
 """
 
-# case: open K1148
+# case: fixed K1148
 
 from disks import replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

@@ -14,7 +14,7 @@ removal hides its rows, but identity/history.rs:451 (iter_possible_deletes) stil
 concurrent.
 """
 
-# case: open K1140 -- --retention
+# case: fixed K1140 -- --retention
 
 import json
 import signal

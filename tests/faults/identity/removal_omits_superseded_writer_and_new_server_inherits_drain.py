@@ -5,15 +5,17 @@ drain and their mutes, except for changes that the removing agent had not seen."
 Trigger: a server is drained for maintenance, and one of four agents is stopped. The server reboots, deletes its row, is
 undrained, and later leaves. Each running peer refuses one write with 507 `over_quota`, which purges the name. A new
 server takes it and writes a row. The stopped agent starts. --control omits the reboot.
+A shortage no longer purges a server that has left, so --retention instead waits until a `retention` of 10 s has.
 Expected: the new server stays undrained, and has only its own row.
 Got: it is drained on every server, so its app has fresh empty answers, and it lists the deleted row.
 Cause: crates/zroute-proto/src/replicas/settings.rs:119 names only the writers that still have a row or a setting, and
 the last one. That relies on the later writer's changes, which the purge at node/membership.rs:137 has deleted.
 """
 
-# case: open K1151
+# case: fixed K1151 -- --retention
 
 import signal
+import sys
 import time
 
 from disks import delete_state
@@ -21,7 +23,9 @@ from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from inspection import get_answers, get_member, get_states, run_checked
 from lifecycle import start_nodes
 
-with Fleet(4, ["nrt"], ["--max-table-rows", "1000"]) as fleet:
+USES_RETENTION = "--retention" in sys.argv
+
+with Fleet(4, ["nrt"], ["--retention=10s" if USES_RETENTION else "--max-table-rows=1000"]) as fleet:
     *peers, absent_peer, owner = fleet.nodes
     owner.commit_changes([make_upsert("web-old", "web")])
     run_checked(owner, "drain", "--wait")
@@ -35,11 +39,11 @@ with Fleet(4, ["nrt"], ["--max-table-rows", "1000"]) as fleet:
     owner.process.wait(20)
     delete_state(owner)
     wait_until(lambda: not any(get_member(peer, owner.name) for peer in peers), 30, "the leave")
-    for peer in peers:
+    for peer in [] if USES_RETENTION else peers:
         changes = [make_upsert(f"job-{index}", "job") for index in range(2000)]
         status, body = peer.send_request("POST", "/v1/transactions", {"changes": changes})
         assert status == 507, f"status {status}: {body!r}"
-    time.sleep(3)
+    time.sleep(15 if USES_RETENTION else 3)
     owner.simulate_reboot()
     start_nodes(owner)
     owner.commit_changes([make_upsert("web-new", "web")])

@@ -13,7 +13,8 @@ is. The new server merges it as a concurrent history.
 --control reboots the host of the stopped agent.
 """
 
-# case: open K1107
+# case: fixed K1107
+# case: fixed K1107 -- --drain
 
 import signal
 import sys

@@ -6,7 +6,7 @@ Expected: the owner recovers its row.
 --control starts with a clock that is 1 day ahead, which is within the retention period.
 """
 
-# case: open-strict U6
+# case: fixed U6
 
 import signal
 

@@ -5,16 +5,18 @@ restarted agent continues from its previous table, so it remembers every row and
 Trigger: one of three servers is down with a failed disk, after it has written web-2, stopped web-1 and drained itself.
 The operator renames the cluster as docs/configuration.md says: stop all agents and delete their identity.json. The
 server then starts from an earlier backup, as in docs/runbook.md (Lost disk). --control takes the same steps with the
-same name.
+same name. --reboot also reboots the hosts, so that only the checkpoints have the rows.
 Expected: it recovers web-2, the stop and the drain from its peers.
 Got: web-2 and the drain are lost, and every server gives a fresh route to the stopped web-1.
 Cause: crates/zroute-proto/src/replicas/saved_state/restore.rs:45 refuses a table with another cluster_id, and
 replicas/checkpoint/restore.rs:33 skips the checkpoint's frames of another author. The start then overwrites both.
 """
 
-# case: open K1141
+# case: fixed K1141
+# case: fixed K1141 -- --reboot
 
 import signal
+import sys
 import time
 
 from disks import create_backup, replace_disk
@@ -33,6 +35,8 @@ with Fleet(3) as fleet:
     replace_disk(owner, backup)
     for node in fleet.nodes:
         node.kill(signal.SIGTERM)
+        if "--reboot" in sys.argv and node is not owner:
+            node.simulate_reboot()
         (node.data_directory / "identity.json").unlink()
         node.extra_arguments = [] if IS_CONTROL else ["--cluster", "production"]
     start_nodes(*peers)

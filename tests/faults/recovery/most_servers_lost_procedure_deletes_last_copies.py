@@ -11,7 +11,7 @@ Cause: without members.json the checkpoint's owners are no members, and
 crates/zroute-proto/src/replicas/checkpoint/detached.rs:84 deletes such replicas 60 s after the table has turned fresh.
 """
 
-# case: open K1150
+# case: fixed K1150
 
 import time
 

@@ -157,6 +157,7 @@ pub(crate) fn choose_shown_entry<'a>(history: &History, entries: &[Entry<'a>]) -
         entries.iter().any(|other| {
             let (lineage, write_dot) = (history.get_lineage(), get_write_dot(entry));
             lineage.is_unseen_dot_before(write_dot, get_write_dot(other))
+                || history.is_superseded_by_successor(write_dot, get_write_dot(other))
                 || (write_dot == get_write_dot(other) && lineage.is_before(entry.dot, other.dot))
         })
     };

@@ -13,7 +13,7 @@ use super::deletes::{Deletes, KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 use super::dots::{Dot, DotRange, DotSet, WriterId, deserialize_seen_dots};
 use super::legacy::LegacyState;
 use super::lineage::{Fork, Lineage, WriterRecord};
-use super::removal::Removal;
+use super::removal::{HiddenBounds, Removal};
 use super::settings::{SettingEntry, SettingKey, Settings};
 use crate::data::label::is_label;
 use crate::encoding::{encode_into, hash_pair};
@@ -71,6 +71,7 @@ impl HistoryDelta {
 struct Exceptions {
     legacy: Option<LegacyState>,
     removal: Removal,
+    hidden_bounds: HiddenBounds,
     settings: Settings,
     /// Dots whose rows are being applied, and which are not yet seen.
     expected: DotSet,
@@ -78,6 +79,8 @@ struct Exceptions {
     possibly_deleted: DotSet,
     /// The same for repeats of another writer's rows, which do not supersede a delete in a gap of their writer's base.
     possibly_deleted_repeats: DotSet,
+    /// The same regardless of the removal, on which replicas with equal dots need not agree.
+    hashed_repeats: DotSet,
 }
 
 /// What has changed in a [`History`], until its replica has followed.
@@ -467,10 +470,20 @@ impl History {
         if !self.lineage.is_forked() {
             return;
         }
-        let (mut writes, mut repeats) = (DotSet::default(), DotSet::default());
-        self.iter_possible_deletes(|fork| &fork.concurrent).for_each(|(_, added)| writes.insert_all(&added));
-        self.iter_possible_deletes(|fork| &fork.lacking).for_each(|(_, added)| repeats.insert_all(&added));
+        let [mut writes, mut repeats, mut hashed_repeats] = <[DotSet; 3]>::default();
+        let select_affected = |delete, dots: DotSet| match self.find_superseding_version(delete) {
+            Some(version) => dots.select_versions_below(version),
+            None => dots,
+        };
+        for (delete, dots) in self.iter_possible_deletes(|fork| &fork.concurrent) {
+            writes.insert_all(&select_affected(delete, dots));
+        }
+        for (delete, dots) in self.iter_possible_deletes(|fork| &fork.lacking) {
+            hashed_repeats.insert_all(&dots);
+            repeats.insert_all(&select_affected(delete, dots));
+        }
         let rare = self.exceptions.get_or_insert_default();
+        rare.hashed_repeats = hashed_repeats;
         for (held, dots) in [(&mut rare.possibly_deleted, writes), (&mut rare.possibly_deleted_repeats, repeats)] {
             self.changes.has_new_standings |= dots.difference(held).intersects(&self.seen);
             *held = dots;
@@ -516,8 +529,11 @@ impl History {
                 if dot.writer == write_dot.writer { &rare.possibly_deleted } else { &rare.possibly_deleted_repeats };
             dots.contains(dot) || rare.possibly_deleted.contains(write_dot)
         };
+        let is_concurrent = |&delete: &Dot| {
+            !self.lineage.is_before(delete, write_dot) && !self.is_superseded_by_successor(delete, write_dot)
+        };
         self.exceptions.as_deref().is_some_and(may_be_forgotten)
-            || self.deletes.find_tombstones(id, 0).iter().any(|delete| !self.lineage.is_before(*delete, write_dot))
+            || self.deletes.find_tombstones(id, 0).iter().any(is_concurrent)
     }
 
     /// Returns the highest version of a delete that may have ended a row of `id` which some node has shown. `dots` are
@@ -587,14 +603,25 @@ impl History {
 
     #[inline]
     pub(crate) fn is_hidden(&self, dot: Dot) -> bool {
-        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot))
+        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot, rare.hidden_bounds))
+    }
+
+    /// Returns the version from which on all writes supersede `dot`, if that is hidden. Their bases lack it if the fleet
+    /// had purged it.
+    fn find_superseding_version(&self, dot: Dot) -> Option<u64> {
+        self.exceptions.as_ref()?.hidden_bounds.successor_start.filter(|_| self.is_hidden(dot))
+    }
+
+    /// Returns whether `earlier` is hidden, and a server that knew this has written `later`.
+    pub(crate) fn is_superseded_by_successor(&self, earlier: Dot, later: Dot) -> bool {
+        self.find_superseding_version(earlier).is_some_and(|version| later.version >= version) && !self.is_hidden(later)
     }
 
     /// A drain or a mute of a replaced server does not reach a replacement that has written without knowing it.
     fn is_setting_hidden(&self, dot: Dot) -> bool {
+        let first_dot = self.lineage.find_record(dot.writer).map_or(dot.writer.get_dot(0), WriterRecord::get_dot);
         self.is_hidden(dot)
-            || (self.is_hidden(dot.writer.get_dot(0))
-                && self.lineage.iter_forks().any(|(_, fork)| fork.lacking.contains(dot)))
+            || (self.is_hidden(first_dot) && self.lineage.iter_forks().any(|(_, fork)| fork.lacking.contains(dot)))
     }
 
     /// Returns the removals of the name, if there has been one. They travel in the link map.
@@ -603,10 +630,12 @@ impl History {
     }
 
     pub(crate) fn join_removal(&mut self, removal: &Removal) {
-        let own = &mut self.get_exceptions_mut().removal;
-        let hidden_dots = Vec::from_iter(own.iter_hidden_dots());
-        own.join(removal);
-        if !own.iter_hidden_dots().eq(hidden_dots) {
+        let rare = self.get_exceptions_mut();
+        let (hidden_dots, bounds) = (Vec::from_iter(rare.removal.iter_hidden_dots()), rare.hidden_bounds);
+        rare.removal.join(removal);
+        rare.hidden_bounds = rare.removal.compute_bounds();
+        if !rare.removal.iter_hidden_dots().eq(hidden_dots) || rare.hidden_bounds != bounds {
+            self.update_possibly_deleted();
             self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true, ..self.changes };
         }
     }
@@ -658,7 +687,7 @@ impl History {
     /// Returns a hash of what decides routes besides the rows. Replicas with equal dots nearly always agree on it.
     pub(crate) fn hash_registers(&self) -> u32 {
         let Some(rare) = &self.exceptions else { return 0 };
-        let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.possibly_deleted_repeats);
+        let registers = (rare.legacy, Vec::from_iter(rare.settings.iter_entries()), &rare.hashed_repeats);
         let is_default = registers.0.is_none() && registers.1.is_empty() && registers.2.is_empty();
         let hash = if is_default { 0 } else { xxh3_64(&encode_into(Vec::new(), &registers)) };
         // Only in a forked history does a tombstone decide the standing of a row that remains.

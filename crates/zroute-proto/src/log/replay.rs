@@ -75,6 +75,11 @@ impl Replay {
         self.checkpoint.as_ref().map(|checkpoint| checkpoint.node.as_str())
     }
 
+    /// Returns the id of the table that the log's last process has used, unless that was of an earlier release.
+    pub fn get_table_id(&self) -> Option<u64> {
+        self.get_process().map(|process| process.table_id)
+    }
+
     /// Returns about the most bytes that the log's rows take in a table.
     pub fn estimate_table_bytes(&self) -> usize {
         self.usage.estimate_table_bytes() * 5 / 4

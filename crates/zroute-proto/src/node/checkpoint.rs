@@ -22,12 +22,8 @@ impl Node {
     /// `is_original_disk` tells that the data directory is not known to be a copy.
     pub fn start_checkpoint(&mut self, frames: impl Iterator<Item = Frame>, is_original_disk: bool) {
         self.replicas.start_checkpoint(&mut self.env, frames, is_original_disk);
+        self.replicas.delete_detached_replicas(|owner, _| self.topology.is_name_purged(owner));
         self.replicas.get_table().iter_regions().for_each(|(region, name)| self.topology.add_region(region, name));
-    }
-
-    /// Reports the wall clock, which may have been corrected since the start. Only the checkpoint's expiry follows it.
-    pub fn observe_wall_clock(&mut self, unix_time: Duration) {
-        self.replicas.observe_wall_clock(&mut self.env, unix_time);
     }
 
     /// Handles the end of the outstanding [`crate::Event::WriteCheckpoint`].
@@ -53,9 +49,9 @@ impl Node {
         if is_yielding || !self.env.timers.take_due(Timer::Checkpoint, self.env.now) {
             return;
         }
-        let (now, is_fresh) = (self.env.now, self.get_state().is_fresh());
+        let is_fresh = self.get_state().is_fresh();
         let expiry_time = self.replicas.expire_detached_replicas(&mut self.env, is_fresh);
-        let deadline = self.replicas.advance_checkpoint(&mut self.env, |index| self.detector.get_dead_time(now, index));
+        let deadline = self.replicas.advance_checkpoint(&mut self.env);
         self.env.timers.schedule(Timer::Checkpoint, deadline.min(expiry_time));
     }
 }

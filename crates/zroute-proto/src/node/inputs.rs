@@ -17,7 +17,7 @@ use crate::sync::{OwnHeadDiffers, SnapshotQuery};
 use crate::timers::{Time, millis};
 use crate::wire::{
     ADOPTED_KIND, COMPACT_KIND, Datagram, Differences, Hello, MAX_NOTICE_BYTES, Message, Notice, OwnerHead, PACK_KIND,
-    PART_KIND, Payload, Phase, Routed, decode_item_origin, split_items, unpack_items,
+    PART_KIND, Payload, Phase, Routed, SPACE_SHORTAGE_KIND, decode_item_origin, split_items, unpack_items,
 };
 
 use crate::writer::RecoveryScope;
@@ -371,6 +371,9 @@ impl Node {
             self.record_own_row_request();
         }
         match payload {
+            Payload::Extension(SPACE_SHORTAGE_KIND, _) => {
+                _ = self.with_writer(|writer, cx| writer.expire_hidden_rows(cx))
+            }
             Payload::Extension(..) => self.env.counters.skipped_inputs += 1,
             Payload::HeadQuery(nonce) => {
                 if let Some(head) = self.get_own_head() {

@@ -88,6 +88,7 @@ impl Node {
             deadline = deadline.min(self.update_dead_member(index).unwrap_or(NEVER));
             self.dispatch_events();
         }
+        self.resolve_purges();
         schedule_liveness(&mut self.env, deadline);
         self.remove_unused_regions();
         // Heartbeats over a standby link keep a member alive, but queries and fetches need a path in the link map.
@@ -143,6 +144,7 @@ impl Node {
             }
             if !is_removed {
                 self.topology.remember_address(self.topology[index].record.address);
+                self.remember_purge(index);
             }
             self.replicas.start_purge(&mut self.env, index);
             self.env.timers.schedule(Timer::Contacts, self.env.now);

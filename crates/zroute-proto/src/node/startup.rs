@@ -58,7 +58,8 @@ impl Node {
             env.counters.recovered_snapshots += 1;
             tracing::warn!("recovered changes that the log lacked from the previous table");
         }
-        let writer = LocalWriter::new((has_log || !own_dots.is_empty()).then_some(directory_start), is_disk_behind);
+        let directory_start = (has_log || !own_dots.is_empty()).then_some(directory_start);
+        let writer = LocalWriter::new(directory_start, !own_dots.is_empty(), is_disk_behind);
         let is_listed = |member: &&RestoredMember| !member.removal.as_ref().is_some_and(Removal::is_active);
         let listed_members = Vec::from_iter(restored_members.iter().filter(is_listed));
         // A table that has not reached the fleet lacks most members.
@@ -67,10 +68,17 @@ impl Node {
         let has_verified_table = replicas[own_index].is_monotonic && !is_unverified;
         if has_verified_table && listed_members.is_empty() {
             // The table shows that the last peer is removed. The disk can lag behind it, or be a backup.
-            let Contacts { others, purged, mut members, .. } = contacts.unwrap_or_default();
+            let Contacts { others, purged, mut members, purged_names, .. } = contacts.unwrap_or_default();
             members.retain(StoredMember::is_removed);
-            contacts =
-                Some(Contacts { others, purged, members, alive_count: 1, member_count: 1, ..Contacts::default() });
+            contacts = Some(Contacts {
+                others,
+                purged,
+                members,
+                purged_names,
+                alive_count: 1,
+                member_count: 1,
+                ..Contacts::default()
+            });
         }
         let mut lifecycle = Lifecycle::new(&env.config, has_log, contacts.as_ref());
         if has_verified_table {

@@ -21,6 +21,8 @@ use crate::timers::{Time, Timer};
 const MAX_TARGET_RANGES: usize = 16;
 /// For this long after the table has been too small, the rows of a removed member are purged at once.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(3600);
+/// Least time between two [`ReplicaEvent::SpaceNeeded`], each of which costs a scan of the owners with reused names.
+const SPACE_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(crate) struct Deferral {
@@ -224,8 +226,13 @@ impl ReplicaStore {
     pub(crate) fn record_shortage(&mut self, env: &mut Environment) {
         if !self.is_short_of_space(env.now) {
             env.timers.schedule(Timer::Liveness, env.now);
+            env.timers.schedule(Timer::Owner, env.now);
         }
         self.last_shortage_at = Some(env.now);
+        if env.now >= self.next_space_request_at {
+            self.next_space_request_at = env.now + SPACE_REQUEST_INTERVAL;
+            self.replica_events.push_back(ReplicaEvent::SpaceNeeded);
+        }
     }
 
     pub(crate) fn is_short_of_space(&self, now: Time) -> bool {

@@ -87,6 +87,8 @@ pub(crate) enum ReplicaEvent {
     Merged(NodeId, DotSet),
     /// Further versions of an owner are quarantined.
     Quarantined,
+    /// The table lacks space, which hidden rows may take.
+    SpaceNeeded,
 }
 
 pub(crate) struct ReplicaStore {
@@ -108,6 +110,8 @@ pub(crate) struct ReplicaStore {
     own_revision: u64,
     /// When a change has last exceeded a limit on the table's size.
     last_shortage_at: Option<Time>,
+    /// No [`ReplicaEvent::SpaceNeeded`] is pushed before this time.
+    next_space_request_at: Time,
     refused_members: HashSet<NodeId>,
     /// See [`Node::set_imported_mutes`](crate::Node::set_imported_mutes).
     imported_mutes: Vec<String>,
@@ -170,6 +174,7 @@ impl ReplicaStore {
             member_revision: 0,
             own_revision: 0,
             last_shortage_at: None,
+            next_space_request_at: Time::ZERO,
             refused_members: HashSet::default(),
             imported_mutes: Vec::new(),
             saved_state,

@@ -122,17 +122,24 @@ impl ReplicaStore {
         }
     }
 
-    /// Returns the removal of a member and of those of its writers that have anything to hide or may get it.
+    /// Returns the removal of a member and of all its versions that this node has seen.
     pub(crate) fn create_removal(&self, index: OwnerIndex, mut previous: Removal) -> Removal {
-        let replica = &self.members[index].replica;
-        let rows =
-            replica.iter_entries(&self.store, |_| true).map(|entry| entry.change.get_write_dot(entry.dot).writer);
-        let settings = replica.history.iter_settings().map(|entry| entry.dot.writer);
-        let legacy = replica.history.get_legacy().map(|_| WriterId::LEGACY);
-        let leaves = replica.history.get_lineage().iter_leaves().filter(|_| !replica.get_seen().is_empty());
-        let writers = rows.chain(settings).chain(legacy).chain(leaves);
-        previous.remove_member(writers.map(|id| (id, replica.get_seen().get_writer_end(id))));
+        previous.remove_member(self.iter_version_ends(index));
         previous
+    }
+
+    /// Iterates over all writers of a member, each with the end of its seen versions. A superseded writer counts too, since
+    /// a lagging replica can outlast the changes that supersede it.
+    pub(crate) fn iter_version_ends(&self, index: OwnerIndex) -> impl Iterator<Item = (WriterId, u64)> {
+        let history = &self.members[index].replica.history;
+        let legacy = history.get_legacy().map(|_| (WriterId::LEGACY, 0));
+        legacy.into_iter().chain(history.get_seen().iter_ranges().map(|range| (range.writer, range.end)))
+    }
+
+    /// Returns the other live members that have rows of a removed predecessor. Only they can delete those.
+    pub(crate) fn list_owners_with_hidden_rows(&self, env: &Environment) -> Vec<NodeId> {
+        let members = self.iter().filter(|member| member.is_alive() && member.id != env.id);
+        members.filter(|member| self.count_hidden_rows(member.index) > 0).map(|member| member.id).collect()
     }
 
     /// Makes this node's rows of an earlier release unroutable until they are written again, like those of an earlier boot.

@@ -198,6 +198,10 @@ impl Synchronizer {
                 cx.env.timers.schedule_throttled(Timer::Messages, MERGE_REPORT_INTERVAL);
             }
             ReplicaEvent::Quarantined => schedule_quarantine_reports(cx.env),
+            ReplicaEvent::SpaceNeeded => {
+                let owners = cx.replicas.list_owners_with_hidden_rows(cx.env);
+                self.send_routed(cx, &owners, crate::wire::Payload::SPACE_SHORTAGE);
+            }
         }
     }
 

@@ -416,7 +416,9 @@ impl Topology {
         let listed = self.members.iter().filter(|member| member.is_removed() || !is_purged(member.index));
         let unlisted = self.peering.unlisted_members.values().filter(|stored| stored.is_removed());
         let members = listed.map(to_stored).chain(unlisted.cloned()).collect();
-        let contacts = Contacts { neighbors, others, purged, alive_count, member_count, members, is_copy: false };
+        let purged_names = self.peering.purged_names.clone();
+        let contacts =
+            Contacts { neighbors, others, purged, alive_count, member_count, members, purged_names, is_copy: false };
         if contacts != self.peering.contacts {
             cx.env.timers.charge_run(Timer::Contacts, cx.env.now, CONTACTS_INTERVAL_PER_MEMBER * member_count as u32);
             self.peering.contacts = contacts.clone();

@@ -21,7 +21,7 @@ use crate::limits::HUB_COUNT;
 use crate::link::{Direction, Link};
 use crate::network::{ConnectionId, Network};
 use crate::rate_limiter::RateLimiter;
-use crate::stored_member::StoredMember;
+use crate::stored_member::{PurgedName, StoredMember};
 use crate::timers::{Time, Timer, millis};
 use crate::wire::Phase;
 
@@ -76,6 +76,8 @@ pub(crate) struct Peering {
     /// The stored members that have a removal and are not in the link map.
     pub(super) unlisted_members: BTreeMap<NodeId, StoredMember>,
     pub(super) purged_addresses: Vec<SocketAddr>,
+    /// See [`Contacts::purged_names`].
+    pub(super) purged_names: Vec<PurgedName>,
     /// Addresses that were stored at the start and belong to no member of the link map.
     pub(super) unmet_addresses: Vec<SocketAddr>,
     pub(super) searched_at: Option<Time>,
@@ -106,6 +108,7 @@ impl Peering {
             dial_limiter: RateLimiter::default(),
             unmet_addresses: contacts.others.clone(),
             purged_addresses: contacts.purged.clone(),
+            purged_names: contacts.purged_names.clone(),
             has_pending_members: !contacts.is_sole_member() || contacts.members.iter().any(StoredMember::is_removed),
             unlisted_members: (contacts.members.iter().filter(|member| member.removal.is_some()))
                 .map(|member| (NodeId::from_name(&member.record.node), member.to_stored_fields()))

@@ -5,12 +5,14 @@ use zroute_table::OwnerIndex;
 use super::{Member, Topology};
 use crate::data::label::NodeId;
 use crate::environment::Environment;
-use crate::stored_member::StoredMember;
+use crate::stored_member::{PurgedName, StoredMember};
 use crate::timers::Timer;
 use crate::wire::{MapEntry, Removal};
 
 /// Bounds the removals that the disk keeps beyond the link map. Those of the lowest sequences are dropped first.
 const MAX_UNLISTED_REMOVALS: usize = 1024;
+/// Bounds [`Contacts::purged_names`](crate::Contacts::purged_names).
+const MAX_PURGED_NAMES: usize = 1024;
 
 impl Member {
     /// Returns whether an operator has removed the member. That takes effect only while it is dead.
@@ -57,6 +59,31 @@ impl Topology {
         {
             unlisted.remove(&oldest);
         }
+    }
+
+    /// Keeps the `removal` of the versions that this node purges. The member may be alive across a cut, so only a new
+    /// server of that name gets it.
+    pub(crate) fn remember_purge(&mut self, env: &mut Environment, id: NodeId, mut removal: Removal) {
+        self.take_purge(env, id).inspect(|earlier| _ = removal.join(earlier));
+        let names = &mut self.peering.purged_names;
+        names.drain(..names.len().saturating_sub(MAX_PURGED_NAMES - 1));
+        names.extend((removal != Removal::default()).then_some(PurgedName { id, removal }));
+    }
+
+    /// Returns and forgets the removal of [`Self::remember_purge`].
+    pub(crate) fn take_purge(&mut self, env: &mut Environment, id: NodeId) -> Option<Removal> {
+        let position = self.peering.purged_names.iter().position(|name| name.id == id)?;
+        env.timers.schedule(Timer::Contacts, env.now);
+        Some(self.peering.purged_names.remove(position).removal)
+    }
+
+    pub(crate) fn is_name_purged(&self, id: NodeId) -> bool {
+        self.peering.purged_names.iter().any(|name| name.id == id)
+    }
+
+    /// Returns the members whose names have a [remembered purge](Self::remember_purge).
+    pub(crate) fn list_members_with_purges(&self) -> Vec<OwnerIndex> {
+        self.peering.purged_names.iter().filter_map(|name| self.get_index(name.id)).collect()
     }
 
     /// Returns the entry of a removed name that the link map lacks.

@@ -1,13 +1,17 @@
 //! What a later release may add within one protocol version, and how this one passes it on. The README has the rules.
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use super::Payload;
 use crate::data::label::NodeId;
 use crate::encoding::decode_prefix;
 use crate::rejection::InputError;
 
 /// Flooded items whose first byte is at least this are of kinds that this release does not know.
 pub const FIRST_UNKNOWN_KIND: u8 = 7;
+/// The kind of [`Payload::SPACE_SHORTAGE`].
+pub(crate) const SPACE_SHORTAGE_KIND: u32 = 64;
 /// Every node stores this much for each member at most.
 const MAX_FIELD_BYTES: usize = 1024;
 
@@ -23,6 +27,11 @@ impl<'de> Deserialize<'de> for UnknownFields {
         }
         Ok(Self(bytes.into()))
     }
+}
+
+impl Payload {
+    /// Tells an owner with hidden rows that the source's table lacks space.
+    pub(crate) const SPACE_SHORTAGE: Self = Self::Extension(SPACE_SHORTAGE_KIND, Bytes::new());
 }
 
 /// Returns the member that a notice or an item of an unknown kind comes from. Its kind and a variant precede that id.

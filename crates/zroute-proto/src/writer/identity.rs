@@ -17,7 +17,7 @@ use crate::event::WriteError;
 use crate::identity::control::ControlChange;
 use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::lineage::WriterRecord;
-use crate::identity::removal::Removal;
+use crate::identity::removal::{OwnerRole, Removal, SUCCESSOR_ID};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_WRITERS, VERSION_LIMIT};
 use crate::timers::{Time, Timer};
 use crate::wire::{Notice, Phase};
@@ -48,6 +48,8 @@ pub(super) struct Identity {
     pub must_drain_writes: bool,
     /// The process has started with an empty data directory and no table, and has not been fresh.
     pub is_first_start: bool,
+    /// Its log or its table had a dot of the name.
+    pub has_started_with_dots: bool,
     /// See [`Checkpoint::directory_start`](crate::log::Checkpoint::directory_start).
     pub directory_start: u64,
     /// Encoded changes by which this node repairs its rows on its own authority. They precede any further write.
@@ -56,7 +58,7 @@ pub(super) struct Identity {
     needs_replacement_marker: bool,
     /// Rows that a peer has withdrawn for lost changes.
     withdrawn_rows: Option<WithdrawnRows>,
-    /// When the rows that a removal hides are deleted.
+    /// When the rows that a removal hides are deleted. It is `None` only if there is none.
     hidden_rows_expire_at: Option<Time>,
 }
 
@@ -74,9 +76,10 @@ impl LocalWriter {
 
     /// Returns the lowest first version of a new writer.
     pub(super) fn get_min_writer_start(cx: &Context<'_>) -> u64 {
-        let version_end = cx.replicas[cx.env.own_index].replica.get_seen().get_version_end();
+        let history = &cx.replicas[cx.env.own_index].replica.history;
+        let removed_end = history.get_removal().map_or(0, Removal::get_version_end);
         // Clients may have seen versions of which no copy is left. This orders no writes, and only stays above those.
-        version_end.max(cx.env.get_unix_time_us().min(MAX_CLOCK_VERSION))
+        history.get_seen().get_version_end().max(removed_end.max(cx.env.get_unix_time_us()).min(MAX_CLOCK_VERSION))
     }
 
     /// Ends the start: from now on this node shares its rows and plans writes.
@@ -105,6 +108,7 @@ impl LocalWriter {
         // The table may have withdrawn own rows for changes that the disk has lost.
         let has_withdrawals = cx.replicas[cx.env.own_index].replica.withdrawals.is_some();
         self.identity.withdrawn_rows = has_withdrawals.then(WithdrawnRows::default);
+        self.schedule_hidden_row_expiry(cx);
         self.identity.first_process_version = self.next_version;
         self.log.needs_checkpoint = true;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
@@ -134,7 +138,8 @@ impl LocalWriter {
         // A revert of a virtual machine also restores the generator.
         let salt = hash_pair(seen.compute_hash(), cx.env.now.as_nanos() as u64);
         let ids = std::iter::repeat_with(|| WriterId(hash_pair(cx.env.rng.random(), salt) % WRITER_ID_LIMIT));
-        let id = ids.into_iter().find(|id| !lineage.contains(*id)).expect("the sequence is endless");
+        let id =
+            ids.into_iter().find(|id| !lineage.contains(*id) && *id != SUCCESSOR_ID).expect("the sequence is endless");
         let (mut record, has_gap) =
             (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
         record.min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
@@ -227,7 +232,10 @@ impl LocalWriter {
         self.identity.is_first_start &= !cx.state.is_fresh();
         self.announce_data_directory(cx);
         self.schedule_merge(cx);
-        self.schedule_hidden_row_expiry(cx);
+        if cx.replicas.is_short_of_space(cx.env.now) {
+            self.expire_hidden_rows(cx);
+        }
+        self.identity.hidden_rows_expire_at.inspect(|time| cx.env.timers.schedule(Timer::Owner, *time));
         if !self.identity.must_drain_writes && !self.is_awaiting_drained_writes(cx.env.now) {
             return true;
         }
@@ -246,16 +254,24 @@ impl LocalWriter {
             return false;
         }
         self.queue_repairs(cx);
-        true
+        !self.identity.must_drain_writes
     }
 
-    fn schedule_hidden_row_expiry(&mut self, cx: &mut Context<'_>) {
+    /// Call it whenever further rows may have become hidden.
+    pub(super) fn schedule_hidden_row_expiry(&mut self, cx: &mut Context<'_>) {
         let removal = cx.replicas[cx.env.own_index].replica.history.get_removal();
         let expires_at =
             self.identity.hidden_rows_expire_at.unwrap_or(cx.env.now.saturating_add(cx.env.config.retention));
         self.identity.hidden_rows_expire_at =
             removal.and_then(|removal| removal.iter_hidden_dots().next()).map(|_| expires_at);
-        self.identity.hidden_rows_expire_at.inspect(|time| cx.env.timers.schedule(Timer::Owner, *time));
+    }
+
+    /// Deletes the hidden rows before any further write, since their space is needed. Returns whether there may be any.
+    pub(crate) fn expire_hidden_rows(&mut self, cx: &mut Context<'_>) -> bool {
+        let Some(expires_at) = &mut self.identity.hidden_rows_expire_at else { return false };
+        *expires_at = cx.env.now;
+        cx.env.timers.schedule(Timer::Owner, cx.env.now);
+        true
     }
 
     /// Like verdicts, repairs do not wait long for the disk.
@@ -271,6 +287,8 @@ impl LocalWriter {
         if encoded.is_empty() && self.identity.hidden_rows_expire_at.take_if(|time| *time <= cx.env.now).is_some() {
             let hidden = store.iter_rows(replica.index, |_| true).filter(|row| row.standing == Standing::Removed);
             hidden.for_each(|row| Change::new(row.id, None).encode(&mut encoded));
+            // The limits of the next write must not count them.
+            self.identity.must_drain_writes = !encoded.is_empty();
         }
         if std::mem::take(&mut self.identity.needs_replacement_marker) {
             Change::new(&ControlChange::Replacement.format_id(), None).encode(&mut encoded);
@@ -323,14 +341,27 @@ impl LocalWriter {
         let (is_first_start, is_new) =
             (self.identity.is_first_start && !cx.state.is_fresh(), removal.sequence > own.sequence);
         // An agent that has not known this data directory has removed its predecessor.
-        let is_replacement = is_first_start || removal.is_before_version(self.identity.directory_start, lineage);
-        own.join_as_owner(removal, is_replacement).then_some(())?;
+        let role = if is_first_start || removal.is_before_version(self.identity.directory_start, lineage) {
+            OwnerRole::Successor
+        } else if self.identity.has_started_with_dots || cx.state.is_fresh() {
+            OwnerRole::Survivor
+        } else {
+            OwnerRole::Unknown
+        };
+        let mut received = own.clone();
+        received.join(removal);
+        own.join_as_owner(removal, role).then_some(())?;
+        if role == OwnerRole::Successor && !own.iter_hidden_dots().eq(received.iter_hidden_dots()) {
+            let is_writing = cx.state.get_phase() != Phase::Joining;
+            own.set_successor_start(if is_writing { self.next_version } else { Self::get_min_writer_start(cx) });
+        }
         // Such a removal names nothing to hide, so any rows that an absent peer brings later become conflicts.
         self.identity.needs_replacement_marker |= is_first_start && is_new && removal.is_blind();
         // A removal can name a writer of this very process, which has certainly outlived it.
         let table_id = cx.replicas.get_process_stamp().table_id;
         own.restore_writers(|id| lineage.find_record(id).is_some_and(|record| record.table_id == table_id));
         cx.replicas.join_removal(cx.env, cx.env.own_index, &own);
+        self.schedule_hidden_row_expiry(cx);
         self.log.needs_checkpoint |= cx.state.get_phase() != Phase::Joining;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
         Some(own)

@@ -163,8 +163,10 @@ impl Write {
 
 impl LocalWriter {
     /// `directory_start` is that of the log. It is `None` if there is neither a log nor a table with a dot of the name.
-    pub(crate) fn new(directory_start: Option<u64>, is_disk_behind: bool) -> Self {
+    /// `has_dots` tells that the log or the table has one.
+    pub(crate) fn new(directory_start: Option<u64>, has_dots: bool, is_disk_behind: bool) -> Self {
         let mut writer = Self::default();
+        writer.identity.has_started_with_dots = has_dots;
         (writer.identity.is_first_start, writer.recovery.is_disk_behind) = (directory_start.is_none(), is_disk_behind);
         writer.identity.directory_start = directory_start.unwrap_or(u64::MAX);
         writer

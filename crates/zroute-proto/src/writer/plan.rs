@@ -215,6 +215,7 @@ impl LocalWriter {
             };
             match self.admit_write(cx, &plan, &mut queued) {
                 Ok(()) => self.accept_plan(cx, queued, plan),
+                Err(WriteError::OverQuota(_)) if self.expire_hidden_rows(cx) => return self.queue.push_front(queued),
                 Err(error) => self.refuse_write(cx, &queued, error),
             }
         }
@@ -526,7 +527,9 @@ impl LocalWriter {
             (Role::StoppingOwner, cx.replicas.reserve_unused_shares(cx.env, budget))
         };
         if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(quota_budget, role, added) {
-            cx.replicas.record_shortage(cx.env);
+            if budget.starts_with("table") {
+                cx.replicas.record_shortage(cx.env);
+            }
             let subject = match budget {
                 "owner rows" => "rows of this node",
                 "owner bytes" => "row bytes of this node",

@@ -249,7 +249,6 @@ impl Driver {
         if now >= self.next_history_budget_time {
             self.next_history_budget_time = now + HISTORY_BUDGET_INTERVAL;
             self.renew_history_budget();
-            self.node.observe_wall_clock(get_unix_time());
         }
         if now >= self.next_restore_time {
             self.restore_table_path(now);

@@ -86,7 +86,7 @@ impl PreparedAgent {
         })?;
         let table_path =
             std::path::absolute(settings.table_path.clone().unwrap_or(directory.get_default_table_path()))?;
-        let (config, boot_id) =
+        let (mut config, boot_id) =
             (create_config(settings, &transport, &directory), read_boot_id(settings.boot_id.as_deref())?);
         let frontend_sockets = FrontendSockets::acquire(settings.get_listen_addresses(), sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
@@ -94,6 +94,7 @@ impl PreparedAgent {
         let contacts = directory.load_contacts()?;
         let synced_log = sync_previous_log(&directory.get_file_path(LOG_FILE));
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
+        config.logged_table_id = replay.as_ref().and_then(Replay::get_table_id);
         let mute_import = MuteImport::load(&directory, contacts.as_ref())?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let mut log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);

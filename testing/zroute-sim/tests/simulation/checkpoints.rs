@@ -301,13 +301,14 @@ fn backup_brings_no_removed_row_to_a_replacement() -> TestResult {
 fn replica_of_a_name_that_no_link_map_has_is_deleted_and_adds_no_member() -> TestResult {
     run_scenario(&[("nrt", 2), ("syd", 2)], |simulation| {
         simulation.apply_action(Action::Kill(OWNER))?;
-        // The other nodes forget the owner long before the checkpoint expires.
+        // The other nodes forget the owner while the observer is down.
         for host in [PEER, 3] {
             simulation.apply_action(Action::Kill(host))?;
             simulation.apply_action(Action::KeepTable(host))?;
             simulation.get_config_mut(host).retention = seconds(20.0);
         }
         simulation.apply_action(Action::Reboot(OBSERVER))?;
+        simulation.get_config_mut(OBSERVER).retention = seconds(60.0);
         simulation.apply_to_hosts(&[PEER, 3], |host| Action::Start(host, DiskState::Current))?;
         simulation.run_for(seconds(80.0))?;
         simulation.apply_action(Action::Start(OBSERVER, DiskState::Current))?;

@@ -44,7 +44,7 @@ const SCANNED_ROWS_PER_COPY: usize = 16;
 const BLOCKED_RETRY_INTERVAL: Duration = millis(250);
 const MIN_FAILURE_BACKOFF: Duration = millis(1000);
 const MAX_FAILURE_BACKOFF: Duration = millis(60_000);
-/// Pages expire with the retention period, so a file is rewritten this many times within it.
+/// Only a rewrite drops the pages of a purged owner, so a file is rewritten this many times in a retention period.
 const REWRITES_PER_RETENTION: u32 = 8;
 /// A file is not rewritten within this time of its start, unless it has [`MAX_FILE_RATIO`] times the table's size.
 const MIN_REWRITE_INTERVAL: Duration = millis(120_000);
@@ -103,8 +103,6 @@ struct FileProgress {
     started_at: Time,
     /// When the file was first found larger than the table.
     exceeded_table_at: Option<Time>,
-    /// [`Recorder::clock_offset`] at that time.
-    clock_offset: Duration,
 }
 
 impl FileProgress {
@@ -151,8 +149,6 @@ pub(in crate::replicas) struct Recorder {
     disk: DiskState,
     write_limiter: RateLimiter,
     failure_backoff: Duration,
-    /// How far the wall clock has been set ahead since the start. Pages expire by the later of the two clocks.
-    clock_offset: Duration,
 }
 
 impl Recorder {
@@ -169,7 +165,6 @@ impl Recorder {
             disk: DiskState::Idle,
             write_limiter: RateLimiter::default(),
             failure_backoff: MIN_FAILURE_BACKOFF,
-            clock_offset: Duration::ZERO,
         }
     }
 
@@ -230,7 +225,7 @@ impl Recorder {
         }
     }
 
-    /// Records that an owner's replica is empty, so that its next page depends on no earlier one, which may expire.
+    /// Records that an owner's replica is empty, so that its next page depends on no earlier one.
     pub(in crate::replicas) fn forget_owner(&mut self, index: OwnerIndex) {
         *self.owners.get_or_insert_default(index) = OwnerProgress::default();
         self.copy.take_if(|copy| copy.index == index);
@@ -307,12 +302,6 @@ impl Recorder {
         env.events.push_back(Event::WriteCheckpoint(write));
         NEVER
     }
-
-    /// Returns the Unix time from which the fleet may have purged an owner that has been dead for `dead_time`.
-    fn compute_expiry_ms(&self, env: &Environment, dead_time: Duration) -> u64 {
-        let remaining_ms = env.config.retention.saturating_sub(dead_time).saturating_add(self.clock_offset).as_millis();
-        env.get_unix_time_ms().saturating_add(remaining_ms.try_into().unwrap_or(u64::MAX))
-    }
 }
 
 impl ReplicaStore {
@@ -342,14 +331,6 @@ impl ReplicaStore {
         env.timers.schedule(Timer::Checkpoint, env.now);
     }
 
-    /// Dates later pages by `unix_time` if that is ahead of this process's clock, and renews the earlier ones in time.
-    pub(crate) fn observe_wall_clock(&mut self, env: &mut Environment, unix_time: Duration) {
-        let Some(mut recorder) = self.checkpoint.take() else { return };
-        recorder.clock_offset = unix_time.saturating_sub(Duration::from_micros(env.get_unix_time_us()));
-        env.timers.schedule(Timer::Checkpoint, self.get_rewrite_time(env, &recorder));
-        self.checkpoint = Some(recorder);
-    }
-
     /// Returns the member of `copy`, unless its owner is detached or gone.
     fn find_copied_member(&self, copy: &OwnerCopy) -> Option<&OwnerState> {
         self.members.get(copy.index).filter(|member| member.id == copy.id)
@@ -374,8 +355,7 @@ impl ReplicaStore {
             DiskState::Failed(retry_at) => retry_at,
             _ if file.unwritten_owners.is_some() && !has_only_stalled_copies() => NEVER,
             _ => {
-                let clock_step = recorder.clock_offset.saturating_sub(file.clock_offset);
-                let renewal_interval = (env.config.retention / REWRITES_PER_RETENTION).saturating_sub(clock_step);
+                let renewal_interval = env.config.retention / REWRITES_PER_RETENTION;
                 let outgrown_time = file.get_outgrown_time(env, self.count_table_bytes());
                 file.started_at.saturating_add(renewal_interval).min(outgrown_time)
             }
@@ -394,7 +374,6 @@ impl ReplicaStore {
             unwritten_owners,
             table_bytes: self.count_table_bytes(),
             started_at: env.now,
-            clock_offset: recorder.clock_offset,
             ..FileProgress::default()
         };
         recorder.suspended_copies.iter_mut().for_each(|copy| copy.cause = CopyCause::Change);
@@ -436,13 +415,11 @@ impl ReplicaStore {
         }
         let OwnerState { ref replica, region, ref unfinished_merge, .. } = self.members[staged.index];
         if recorder.frame.count_bytes() < MAX_BUFFERED_BYTES
-            && self.members[staged.index].may_be_alive()
             && !replica.is_loading
             && unfinished_merge.is_none()
             && let Some(copy) = recorder.take_suspended_copy(staged.index)
         {
-            let expires_at_ms = recorder.compute_expiry_ms(env, Duration::ZERO);
-            let (_, rest) = self.copy_page(env, &mut recorder, copy, replica, region, expires_at_ms);
+            let (_, rest) = self.copy_page(env, &mut recorder, copy, replica, region);
             recorder.suspended_copies.extend(rest);
             env.timers.schedule(Timer::Checkpoint, env.now);
         }
@@ -463,9 +440,8 @@ impl ReplicaStore {
         let (member, buffered_bytes) = (&self.members[index], recorder.frame.count_bytes());
         let has_copy = recorder.iter_copies().any(|copy| copy.index == index);
         let saved = &mut recorder.owners.get_or_insert_default(index).saved;
-        // A replay would drop the earlier pages of a copy, and only a copy learns when a dead owner's rows expire.
+        // A replay would drop the earlier pages of a copy.
         if !has_copy
-            && member.may_be_alive()
             && buffered_bytes < MAX_BUFFERED_BYTES
             && !matches!(recorder.disk, DiskState::Failed(_))
             && snapshot.count_bytes() <= MAX_PAGE_BYTES
@@ -473,8 +449,7 @@ impl ReplicaStore {
             && snapshot.omits_only(saved, &DotSet::default())
         {
             saved.insert_all(&snapshot.seen);
-            let expires_at_ms = recorder.compute_expiry_ms(env, Duration::ZERO);
-            let page = self.create_page(&member.replica, member.region, expires_at_ms, snapshot.clone());
+            let page = self.create_page(&member.replica, member.region, snapshot.clone());
             recorder.file.changed_bytes += recorder.push_page(page);
             recorder.schedule_flush(env, buffered_bytes);
         }
@@ -482,13 +457,13 @@ impl ReplicaStore {
     }
 
     /// Returns the first and last page of a copy.
-    fn create_page(&self, replica: &Replica, region: RegionIndex, expires_at_ms: u64, snapshot: Snapshot) -> RowPage {
+    fn create_page(&self, replica: &Replica, region: RegionIndex, snapshot: Snapshot) -> RowPage {
         let table = &self.store.table;
         RowPage {
             node: table.get_owner_name(replica.index).into(),
             region: table.iter_regions().find(|(index, _)| *index == region).map_or("", |(_, name)| name).into(),
             live_boot_id: replica.history.get_live_boot_id(),
-            expires_at_ms,
+            expires_at_ms: u64::MAX,
             is_first: true,
             is_last: true,
             snapshot,
@@ -500,19 +475,15 @@ impl ReplicaStore {
         self.checkpoint.as_ref().map_or(NEVER, |recorder| recorder.get_slice_time())
     }
 
-    /// Does the work that is due. `get_dead_time` tells for how long a member has been dead. Returns the next deadline.
-    pub(crate) fn advance_checkpoint(
-        &mut self,
-        env: &mut Environment,
-        get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
-    ) -> Time {
+    /// Does the work that is due. Returns the next deadline.
+    pub(crate) fn advance_checkpoint(&mut self, env: &mut Environment) -> Time {
         let Some(mut recorder) = self.checkpoint.take() else { return NEVER };
         recorder.file.observe_table_size(env.now, self.count_table_bytes());
         if self.get_rewrite_time(env, &recorder) <= env.now {
             self.begin_file(env, &mut recorder);
         }
         if recorder.get_slice_time() <= env.now {
-            self.copy_slice(env, &mut recorder, get_dead_time);
+            self.copy_slice(env, &mut recorder);
         }
         let deadline =
             recorder.flush_frame(env).min(recorder.get_slice_time()).min(self.get_rewrite_time(env, &recorder));
@@ -520,12 +491,7 @@ impl ReplicaStore {
         deadline
     }
 
-    fn copy_slice(
-        &self,
-        env: &Environment,
-        recorder: &mut Recorder,
-        get_dead_time: impl Fn(OwnerIndex) -> Option<Duration>,
-    ) {
+    fn copy_slice(&self, env: &Environment, recorder: &mut Recorder) {
         // Copying a large table would delay the start that is loading it.
         if self.store.table.has_deferred_tries() && self.store.table.get_total_row_count() > SLICE_ROWS {
             recorder.next_slice_at = env.now + BLOCKED_RETRY_INTERVAL;
@@ -535,7 +501,7 @@ impl ReplicaStore {
         while row_count + suspended_count < SLICE_ROWS
             && let Some(copy) = self.take_next_copy(recorder)
         {
-            let (replica, region, expires_at_ms) = match self.find_copied_member(&copy) {
+            let (replica, region) = match self.find_copied_member(&copy) {
                 Some(member) if is_between_states(member) => {
                     // A load can be undone, with the rows that have superseded those of the covered dots.
                     let covered = if member.replica.is_loading { DotSet::default() } else { copy.covered };
@@ -543,17 +509,13 @@ impl ReplicaStore {
                     suspended_count += 1;
                     continue;
                 }
-                Some(member) => {
-                    // An unverified death starts no retention period.
-                    let dead_time = get_dead_time(copy.index).filter(|_| !member.may_be_alive()).unwrap_or_default();
-                    (&member.replica, member.region, recorder.compute_expiry_ms(env, dead_time))
-                }
+                Some(member) => (&member.replica, member.region),
                 None => {
                     let Some(detached) = self.detached.by_owner.get(&copy.id) else { continue };
-                    (&detached.replica, detached.region, detached.expires_at_ms)
+                    (&detached.replica, detached.region)
                 }
             };
-            let (page_row_count, rest) = self.copy_page(env, recorder, copy, replica, region, expires_at_ms);
+            let (page_row_count, rest) = self.copy_page(env, recorder, copy, replica, region);
             (row_count, recorder.copy) = (row_count + page_row_count, rest);
         }
         let is_blocked = row_count == 0 && !recorder.suspended_copies.is_empty();
@@ -576,7 +538,6 @@ impl ReplicaStore {
         copy: OwnerCopy,
         replica: &Replica,
         region: RegionIndex,
-        expires_at_ms: u64,
     ) -> (usize, Option<OwnerCopy>) {
         let (table, saved) = (&self.store.table, &mut recorder.owners.get_or_insert_default(copy.index).saved);
         if saved.is_superset(replica.get_seen()) {
@@ -596,7 +557,7 @@ impl ReplicaStore {
                 }
             };
         let row_count = snapshot.sent.count_dots() as usize;
-        let page = self.create_page(replica, region, expires_at_ms, snapshot);
+        let page = self.create_page(replica, region, snapshot);
         let byte_count = recorder.push_page(RowPage { is_first, is_last: rest.is_none(), ..page });
         match cause {
             CopyCause::Change => recorder.file.changed_bytes += byte_count,
@@ -652,7 +613,7 @@ mod tests {
         let [index, _] = [&mut source, &mut receiver].map(Fixture::add_peer);
         let Fixture { env, replicas, .. } = &mut receiver;
         replicas.mark_alive(env, index, START);
-        replicas.advance_checkpoint(env, |_| None);
+        replicas.advance_checkpoint(env);
         for offset in 0..3 {
             source.replicas.queue_transaction(&mut source.env, index, create_transaction(offset), Class::Live);
             while source.replicas.apply_next_live(&mut source.env) {}
@@ -691,7 +652,7 @@ mod tests {
         for step in 0..100 {
             replicas.members[indexes[0]].is_sliced = step % 2 == 1;
             env.now += millis(1000);
-            replicas.advance_checkpoint(env, |_| None);
+            replicas.advance_checkpoint(env);
             while !is_complete && let Some(event) = env.events.pop_front() {
                 let Event::WriteCheckpoint(write) = event else { continue };
                 file.extend(write.encode());

@@ -3,8 +3,7 @@
 use zroute_table::MAX_OWNERS;
 
 use super::detached::{DETACHED_STATE, DetachedReplica};
-use super::get_author;
-use crate::checkpoint::{Frame, Origin, Record, RowPage, ShutdownRecord};
+use crate::checkpoint::{Author, Frame, Origin, Record, RowPage, ShutdownRecord};
 use crate::data::change::ChangeIter;
 use crate::data::label::NodeId;
 use crate::data::replica::Replica;
@@ -29,7 +28,10 @@ impl ReplicaStore {
         self.saved_state.needs_checkpoint = false;
         for Frame { author, records } in frames {
             shutdown = None;
-            if author != Some(get_author(env)) {
+            let is_own = |Author { cluster_id, node }| {
+                node == env.id && (cluster_id == env.config.cluster_id || env.config.logged_table_id.is_some())
+            };
+            if !author.is_some_and(is_own) {
                 continue;
             }
             self.prefetch_transactions(&records);
@@ -111,9 +113,7 @@ impl ReplicaStore {
     /// Adds `page` to the earlier `pages` of its owner, and merges all of them with the last.
     fn restore_page(&mut self, env: &Environment, page: RowPage, pages: &mut Vec<Snapshot>) -> Option<()> {
         pages.retain(|earlier| !page.is_first && !earlier.sent.intersects(&page.snapshot.sent));
-        (env.get_unix_time_ms() < page.expires_at_ms).then_some(())?;
         let detached = self.get_or_add_detached(&page)?;
-        detached.expires_at_ms = page.expires_at_ms;
         detached.replica.history.set_live_boot_id(page.live_boot_id);
         // Transactions between two pages need the writers.
         detached.replica.history.insert_writers(&page.snapshot.history);
@@ -133,7 +133,7 @@ impl ReplicaStore {
             let mut state = DETACHED_STATE.to_vec();
             state.resize(PADDED_OWNER_BYTES, 0);
             let _ = table.set_owner_state(index, &state);
-            let detached = DetachedReplica { replica: Replica::new(owner, index), region, expires_at_ms: 0 };
+            let detached = DetachedReplica { replica: Replica::new(owner, index), region };
             self.detached.by_owner.insert(owner, detached);
         }
         self.detached.by_owner.get_mut(&owner)

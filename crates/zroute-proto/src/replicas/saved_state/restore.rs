@@ -40,10 +40,13 @@ pub fn can_resume_table(table: &Writer, config: &Config, boot_id: u64) -> bool {
         .iter_owners()
         .next()
         .is_some_and(|owner| owner.index == OwnerIndex(0) && owner.node.eq_ignore_ascii_case(&config.node));
+    let is_of_this_cluster = |state: &NodeState| {
+        state.cluster_id.is_none_or(|id| id == config.cluster_id)
+            || config.logged_table_id == Some(state.writers.table_id)
+    };
     is_this_node
         && table.iter_owners().all(|owner| is_label(owner.node) && is_label(owner.region_name))
-        && load_node_state(table)
-            .is_some_and(|state| state.boot_id == boot_id && state.cluster_id.is_none_or(|id| id == config.cluster_id))
+        && load_node_state(table).is_some_and(|state| state.boot_id == boot_id && is_of_this_cluster(&state))
 }
 
 /// Makes a table that has survived a reboot on a disk stale, and hides its rows. It may predate stops that it has shown.
