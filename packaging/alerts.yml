@@ -59,10 +59,10 @@ groups:
           summary: "Rows that are unroutable until they are written again, since two histories of this server disagree: {{ $value }}."
           runbook: runbook.md#instance-not-routed
       - alert: ZrouteManyWriters
-        expr: zroute_writers >= 1024
+        expr: zroute_writers >= 7168
         labels: { severity: warning }
         annotations:
-          summary: "The node name has had {{ $value }} writers. At 8,192 it accepts no further write."
+          summary: "The node name has {{ $value }} writers, and has failed to retire them. At 8,192 it accepts no further write."
           runbook: runbook.md#too-many-writers
       - alert: ZrouteUpdatesRejected
         expr: sum by (job) (increase(zroute_rejected_inputs_total[10m])) > 0

@@ -27,7 +27,7 @@ None was built.
 - **A writer after each isolation.** A server on a bad link would use them up, and the first 700 ms after a revert stay exposed.
 - **A round trip before each commit.** It is exact, but a lone server of a region would pay a cross-region round trip for each write.
 
-So the repair rules stay for hosts without the device.
+So the repair rules stay for hosts without the device. They have since gained [the owner's side of the comparison](../bugs/identity/k604-write-after-revert.md).
 
 ## Causes in the repair
 

@@ -78,8 +78,8 @@ tests:
       - { series: 'zroute_warnings{job="zroute", instance="a"}', values: 1x1500 }
       - { series: 'zroute_conflicting_rows{job="zroute", instance="a"}', values: 1x1500 }
       - { series: 'zroute_conflicting_rows{job="zroute", instance="b"}', values: 0x1500 }
-      - { series: 'zroute_writers{job="zroute", instance="a"}', values: 1024x1500 }
-      - { series: 'zroute_writers{job="zroute", instance="b"}', values: 1023x1500 }
+      - { series: 'zroute_writers{job="zroute", instance="a"}', values: 7168x1500 }
+      - { series: 'zroute_writers{job="zroute", instance="b"}', values: 7167x1500 }
       - { series: 'zroute_build_info{job="zroute", instance="a", version="0.1.0"}', values: 1x1500 }
       - { series: 'zroute_build_info{job="zroute", instance="b", version="0.2.0"}', values: 1x1500 }
     promql_expr_test:

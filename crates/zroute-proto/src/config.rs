@@ -10,6 +10,7 @@ use zroute_table::Writer;
 
 use crate::data::label::InvalidLabel;
 use crate::limits::MAX_PAGE_BYTES;
+use crate::limits::MAX_WRITERS;
 use crate::log::Replay;
 use crate::stored_member::{PurgedName, StoredMember};
 
@@ -34,6 +35,8 @@ pub struct Config {
     /// [`Replay::get_table_id`] of a log that the driver has accepted for this cluster. That table and the checkpoint
     /// belong to the log, so they are used under any `cluster_id`, as after a rename of the cluster.
     pub logged_table_id: Option<u64>,
+    /// The previous process has kept its table at another location, so the one that this process resumes may be outdated.
+    pub has_moved_table: bool,
     /// Found a cluster if the disk is empty and no seed answers.
     pub bootstrap: bool,
     /// Addresses to dial in order to join.
@@ -56,6 +59,9 @@ pub struct Config {
     pub max_table_rows: usize,
     /// The same limit in bytes of the route table.
     pub max_table_bytes: usize,
+    /// With this many writers, the node retires the earliest three quarters. Peers then fetch its rows again. It must
+    /// leave a margin to [`MAX_WRITERS`], since a retirement needs a fresh table and a working disk.
+    pub writer_retirement_count: usize,
     /// Sizes for snapshots in pages.
     pub page_limits: PageLimits,
     /// Emit [`crate::Event::Applied`].
@@ -90,6 +96,7 @@ impl Config {
             lock_id: None,
             cluster_id: 0,
             logged_table_id: None,
+            has_moved_table: false,
             bootstrap: false,
             seeds: Vec::new(),
             has_seed_names: false,
@@ -100,6 +107,7 @@ impl Config {
             max_route_removal: None,
             max_table_rows: 10_000_000,
             max_table_bytes: 3 << 30,
+            writer_retirement_count: MAX_WRITERS / 4 * 3,
             page_limits: PageLimits::default(),
             trace_transactions: false,
             tuning: Tuning::default(),

@@ -12,7 +12,7 @@ no inode number.
 --control uses tmpfs, which has birth times.
 """
 
-# case: open K1101
+# case: fixed K1101
 
 import subprocess
 

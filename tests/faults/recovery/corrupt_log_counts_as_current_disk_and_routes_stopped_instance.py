@@ -10,7 +10,7 @@ Got: the owner and the lagging peer give a fresh route to the stopped instance u
 --control starts from a copy of the same damaged directory, which the agent treats as a backup.
 """
 
-# case: open K1050
+# case: fixed K1050
 
 from disks import create_backup, replace_disk
 from harness import IS_CONTROL, Fleet, make_upsert, report_result

@@ -11,7 +11,7 @@ log, which that process could not write. A process that cannot save table-locati
 --control leaves space on the disk.
 """
 
-# case: open K1108
+# case: fixed K1108
 
 import time
 

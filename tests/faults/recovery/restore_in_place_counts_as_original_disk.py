@@ -13,7 +13,7 @@ existing file keeps that inode, and a file without a birth time is never a copy.
 has no mark.
 """
 
-# case: open K1144
+# case: fixed K1144
 
 import signal
 import subprocess

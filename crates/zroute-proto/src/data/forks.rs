@@ -1,14 +1,13 @@
 //! The repair of reused dots.
 //!
 //! A virtual machine that is restored without notice assigns dots a second time, and no merge can tell their two
-//! contents apart. So the owner compares its state with a peer's key by key. The two runs share all versions below
-//! `min_fork_version`: a key that only the peer has changed since then takes the peer's content, and the owner
-//! writes any other that differs again.
+//! contents apart. So the owner compares its state with a peer's key by key. A key that only one side has changed since
+//! the runs diverged takes that side's content. The owner writes any other that differs as a stop or a conflict.
 
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
-use zroute_table::State;
+use zroute_table::{Standing, State};
 
 use super::change::{Change, Content};
 use super::health::{CheckFailure, Health};
@@ -16,10 +15,31 @@ use super::replica::Replica;
 use super::snapshot::Snapshot;
 use super::store::Store;
 use crate::identity::control::ControlChange;
-use crate::identity::deletes::Deletes;
+use crate::identity::deletes::{Deletes, KeyHash};
 use crate::identity::dots::{Dot, DotSet};
 
 type KeyEntries<'a> = SmallVec<[(Dot, Change<'a>); 1]>;
+
+/// Versions below which both runs have the same changes. 0 means that none is known.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ForkBounds {
+    /// The owner has measured its restore, and each of its writes since then has taken a version from this one on.
+    pub min_fork_version: u64,
+    /// The owner's links have all broken after this version, as they do at a restore.
+    pub break_version: u64,
+}
+
+/// Returns the lowest version of a dot for which the two sides of `keys` and `deletes` have different changes.
+fn find_first_reused_version(keys: &BTreeMap<&str, [KeyEntries<'_>; 2]>, deletes: [&Deletes; 2]) -> Option<u64> {
+    let iter_changes = |side: usize| {
+        let entries = keys.values().flat_map(move |entries| &entries[side]);
+        let rows = entries.map(|(dot, change)| (*dot, (KeyHash::from_id(change.id), change.content)));
+        rows.chain(deletes[side].iter_unforgotten().map(|(dot, key)| (dot, (key, None))))
+    };
+    let own_changes = BTreeMap::from_iter(iter_changes(0));
+    let reused = iter_changes(1).filter(|(dot, other)| own_changes.get(dot).is_some_and(|own| own != other));
+    reused.map(|(dot, _)| dot.version).min()
+}
 
 /// Appends what the owner writes for a key with the differing `entries`: a stop if either side has one, or a conflict.
 fn append_repair<'a>(output: &mut Vec<u8>, entries: impl Iterator<Item = (Dot, Change<'a>)>) {
@@ -32,6 +52,13 @@ fn append_repair<'a>(output: &mut Vec<u8>, entries: impl Iterator<Item = (Dot, C
     let failure = is_running(&content).then_some(CheckFailure::Conflict);
     let health = &Health { ttl_seconds, check, failure, ..Health::default() }.encode();
     Change::new(id, Some(Content { health, ..content })).encode(output);
+}
+
+/// Appends a write of `content`, or a delete. It keeps a verdict, but not the reused dot of the client's write.
+fn append_repeat(output: &mut Vec<u8>, id: &str, content: Option<Content<'_>>) {
+    let health = content.map(|content| Health::decode(content.health).with_write_dot(None).encode());
+    Change::new(id, content.zip(health.as_deref()).map(|(content, health)| Content { health, ..content }))
+        .encode(output);
 }
 
 fn iter_key_dots(id: &str, entries: &KeyEntries<'_>, deletes: &Deletes) -> impl Iterator<Item = Dot> {
@@ -52,7 +79,7 @@ impl Replica {
         store: &'a Store,
         snapshot: &Snapshot,
         peer_entries: impl Iterator<Item = (Dot, Change<'a>)>,
-        min_fork_version: u64,
+        ForkBounds { min_fork_version, break_version }: ForkBounds,
     ) -> Vec<u8> {
         let mut keys = BTreeMap::<&str, [KeyEntries<'a>; 2]>::new();
         self.iter_entries(store, |_| true)
@@ -65,6 +92,11 @@ impl Replica {
             .difference(&snapshot.seen)
             .iter_ranges()
             .any(|range| range.start <= deletes.get_forgotten(range.writer));
+        // A peer that lacks a row may have dropped the row's later stop, whose dot the owner has reused. That needs a later
+        // common dot, and a row from before the runs diverged.
+        let common_end = self.get_seen().difference(&self.get_seen().difference(&snapshot.seen)).get_version_end();
+        let min_unshared_version =
+            find_first_reused_version(&keys, [deletes, &peer_deletes]).unwrap_or(common_end.saturating_sub(1));
         let mut repairs = Vec::new();
         for (id, [own, other]) in keys {
             // A change that the peer lacks supersedes only lower versions, whichever run has assigned them.
@@ -77,6 +109,18 @@ impl Replica {
             if is_peer_behind || (own.len() == other.len() && own.iter().all(|entry| other.contains(entry))) {
                 continue;
             }
+            let is_own_ahead = |dot: Dot| {
+                let is_superseded =
+                    |earlier| self.get_seen().contains(earlier) && self.history.get_lineage().is_before(earlier, dot);
+                dot.version >= break_version
+                    && !is_changed_since(break_version, id, &other, &peer_deletes)
+                    && iter_key_dots(id, &other, &peer_deletes).all(is_superseded)
+                    && (!other.is_empty() || dot.version >= min_unshared_version)
+            };
+            if self.find_last_write(id, &own).is_some_and(is_own_ahead) {
+                append_repeat(&mut repairs, id, own.first().and_then(|(_, change)| change.content));
+                continue;
+            }
             let is_peer_ahead = !is_changed_since(min_fork_version, id, &own, deletes)
                 && is_changed_since(min_fork_version, id, &other, &peer_deletes);
             // The merge skips an entry whose dot this replica has seen. A new writer has only rows of the live boot.
@@ -87,6 +131,16 @@ impl Replica {
             }
         }
         repairs
+    }
+
+    /// Returns the dot of the client's write that has left `id` with `entries`, unless their standing is not current.
+    fn find_last_write(&self, id: &str, entries: &KeyEntries<'_>) -> Option<Dot> {
+        match entries[..] {
+            [] => self.history.get_deletes().find_tombstones(id, 0).into_iter().max_by_key(|dot| dot.version),
+            [(dot, change)] => Some(change.get_write_dot(dot))
+                .filter(|write_dot| self.history.get_standing(id, dot, *write_dot) == Standing::Current),
+            _ => None,
+        }
     }
 
     /// Returns encoded repeats of the drain, the mutes and their ends that the peer lacks although it has seen their dots.

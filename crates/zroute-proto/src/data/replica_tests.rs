@@ -507,7 +507,7 @@ fn delete_after_a_revert_makes_a_conflict_of_a_higher_version() {
 
     let (Node { replica, store, .. }, (snapshot, _)) =
         (&world.nodes[restored], world.nodes[peer].build_snapshot(&DotSet::default()));
-    let repairs = replica.list_fork_repairs(store, &snapshot, snapshot.iter_entries(), 0);
+    let repairs = replica.list_fork_repairs(store, &snapshot, snapshot.iter_entries(), Default::default());
     let repairs = crate::data::change::ChangeIter(&repairs).map(|change| (change.id, change.has_conflict_verdict()));
     assert_eq!(Vec::from_iter(repairs), [(KEYS[0], true)]);
 }

@@ -13,7 +13,7 @@ use super::deletes::{Deletes, KEPT_TOMBSTONE_COUNT, KeyHash, WriterDeletes};
 use super::dots::{Dot, DotRange, DotSet, WriterId, deserialize_seen_dots};
 use super::legacy::LegacyState;
 use super::lineage::{Fork, Lineage, WriterRecord};
-use super::removal::{HiddenBounds, Removal};
+use super::removal::{Removal, RemovalBounds};
 use super::settings::{SettingEntry, SettingKey, Settings};
 use crate::data::label::is_label;
 use crate::encoding::{encode_into, hash_pair};
@@ -71,7 +71,7 @@ impl HistoryDelta {
 struct Exceptions {
     legacy: Option<LegacyState>,
     removal: Removal,
-    hidden_bounds: HiddenBounds,
+    removal_bounds: RemovalBounds,
     settings: Settings,
     /// Dots whose rows are being applied, and which are not yet seen.
     expected: DotSet,
@@ -255,7 +255,10 @@ impl History {
     pub(crate) fn insert_records<'a>(&mut self, records: impl IntoIterator<Item = &'a WriterRecord>) -> bool {
         let (previous_count, mut extends_other_boot) = (self.lineage.count_records(), false);
         for record in records {
-            if !self.lineage.contains(record.id) && self.lineage.insert_record(record) {
+            if record.start >= self.get_retired_end()
+                && !self.lineage.contains(record.id)
+                && self.lineage.insert_record(record)
+            {
                 extends_other_boot = extends_other_boot
                     || (record.boot_id != self.live_boot_id && self.has_writer_below(record.boot_id, record.start));
                 self.seen.insert(record.get_dot());
@@ -603,13 +606,13 @@ impl History {
 
     #[inline]
     pub(crate) fn is_hidden(&self, dot: Dot) -> bool {
-        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot, rare.hidden_bounds))
+        self.exceptions.as_ref().is_some_and(|rare| rare.removal.hides_dot(dot, rare.removal_bounds))
     }
 
     /// Returns the version from which on all writes supersede `dot`, if that is hidden. Their bases lack it if the fleet
     /// had purged it.
     fn find_superseding_version(&self, dot: Dot) -> Option<u64> {
-        self.exceptions.as_ref()?.hidden_bounds.successor_start.filter(|_| self.is_hidden(dot))
+        self.exceptions.as_ref()?.removal_bounds.successor_start.filter(|_| self.is_hidden(dot))
     }
 
     /// Returns whether `earlier` is hidden, and a server that knew this has written `later`.
@@ -624,6 +627,11 @@ impl History {
             || (self.is_hidden(first_dot) && self.lineage.iter_forks().any(|(_, fork)| fork.lacking.contains(dot)))
     }
 
+    /// See [`RemovalBounds::retired_end`].
+    pub(crate) fn get_retired_end(&self) -> u64 {
+        self.exceptions.as_ref().map_or(0, |rare| rare.removal_bounds.retired_end)
+    }
+
     /// Returns the removals of the name, if there has been one. They travel in the link map.
     pub(crate) fn get_removal(&self) -> Option<&Removal> {
         self.exceptions.as_ref().map(|rare| &rare.removal).filter(|removal| **removal != Removal::default())
@@ -631,10 +639,10 @@ impl History {
 
     pub(crate) fn join_removal(&mut self, removal: &Removal) {
         let rare = self.get_exceptions_mut();
-        let (hidden_dots, bounds) = (Vec::from_iter(rare.removal.iter_hidden_dots()), rare.hidden_bounds);
+        let (hidden_dots, bounds) = (Vec::from_iter(rare.removal.iter_hidden_dots()), rare.removal_bounds);
         rare.removal.join(removal);
-        rare.hidden_bounds = rare.removal.compute_bounds();
-        if !rare.removal.iter_hidden_dots().eq(hidden_dots) || rare.hidden_bounds != bounds {
+        rare.removal_bounds = rare.removal.compute_bounds();
+        if !rare.removal.iter_hidden_dots().eq(hidden_dots) || rare.removal_bounds != bounds {
             self.update_possibly_deleted();
             self.changes = HistoryChanges { has_new_standings: true, has_new_settings: true, ..self.changes };
         }

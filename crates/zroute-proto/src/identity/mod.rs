@@ -13,5 +13,6 @@ mod history_tests;
 pub(crate) mod legacy;
 pub(crate) mod lineage;
 pub(crate) mod removal;
+pub(crate) mod retirement;
 pub(crate) mod settings;
 pub(crate) mod tombstones;

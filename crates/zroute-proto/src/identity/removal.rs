@@ -12,9 +12,13 @@ use crate::encoding::encode_into;
 
 /// The most writers that a removal names, which keeps a link record within its limit.
 pub(crate) const MAX_REMOVED_WRITERS: usize = 1024;
-/// The id of no writer. Its `version_end` in a removal is [`HiddenBounds::successor_start`], and its counter stays 0, so
-/// release 0.4.0 merges it and hides nothing by it.
-pub(crate) const SUCCESSOR_ID: WriterId = WriterId(WRITER_ID_LIMIT - 1);
+/// The ids from this one on are of no writer. Their entries in a removal are registers: the counter stays 0, so release
+/// 0.4.0 merges them by their maximum, and hides nothing by them.
+pub(crate) const FIRST_REGISTER_ID: WriterId = WriterId(WRITER_ID_LIMIT - 2);
+/// The register of [`RemovalBounds::retired_end`].
+const RETIREMENT_ID: WriterId = FIRST_REGISTER_ID;
+/// The register of [`RemovalBounds::successor_start`].
+const SUCCESSOR_ID: WriterId = WriterId(WRITER_ID_LIMIT - 1);
 
 /// The removals of a name. Each counter merges by its maximum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,11 +51,13 @@ pub(crate) enum OwnerRole {
 
 /// What follows from all writers of a [`Removal`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct HiddenBounds {
+pub(crate) struct RemovalBounds {
     /// A full removal has dropped its earliest writers. It hides the versions below this one of all that it does not name.
     pub unnamed_end: u64,
     /// The server that has hidden the versions has written from this one on, so those writes supersede them.
     pub successor_start: Option<u64>,
+    /// The writers that start below this version are [retired](super::retirement).
+    pub retired_end: u64,
 }
 
 /// The remainders of a writer's counter by [`STATE_COUNT`].
@@ -99,14 +105,15 @@ impl Removal {
         let is_before = |(&id, writer): (&WriterId, &WriterRemoval)| {
             lineage.find_record(id).map_or(writer.version_end <= version, |record| record.start < version)
         };
-        self.writers.iter().filter(|(id, _)| **id != SUCCESSOR_ID).all(is_before)
+        self.writers.range(..FIRST_REGISTER_ID).all(is_before)
     }
 
-    pub(crate) fn compute_bounds(&self) -> HiddenBounds {
+    pub(crate) fn compute_bounds(&self) -> RemovalBounds {
         let last_hidden = (self.writers.len() >= MAX_REMOVED_WRITERS).then(|| self.find_last_hidden()).flatten();
-        HiddenBounds {
+        RemovalBounds {
             unnamed_end: last_hidden.map_or(0, |dots| dots.end),
             successor_start: self.writers.get(&SUCCESSOR_ID).map(|entry| entry.version_end),
+            retired_end: self.writers.get(&RETIREMENT_ID).map_or(0, |entry| entry.version_end),
         }
     }
 
@@ -116,7 +123,7 @@ impl Removal {
 
     /// `bounds` is the result of [`Self::compute_bounds`].
     #[inline]
-    pub(crate) fn hides_dot(&self, dot: Dot, bounds: HiddenBounds) -> bool {
+    pub(crate) fn hides_dot(&self, dot: Dot, bounds: RemovalBounds) -> bool {
         let is_hidden = |writer: &WriterRemoval| writer.get_state() == HIDDEN && dot.version < writer.version_end;
         self.writers.get(&dot.writer).map_or(dot.version < bounds.unnamed_end, is_hidden)
     }
@@ -155,7 +162,7 @@ impl Removal {
     fn drop_earliest_writers(&mut self) {
         let last_hidden = self.find_last_hidden().map(|dots| dots.writer);
         let mut writers = Vec::from_iter(std::mem::take(&mut self.writers));
-        writers.sort_by_key(|&(id, writer)| (id == SUCCESSOR_ID || Some(id) == last_hidden, writer.version_end));
+        writers.sort_by_key(|&(id, writer)| (id >= FIRST_REGISTER_ID || Some(id) == last_hidden, writer.version_end));
         self.writers = writers.into_iter().rev().take(MAX_REMOVED_WRITERS).collect();
     }
 
@@ -193,8 +200,16 @@ impl Removal {
 
     /// Records that the owner knows the hidden writers in its changes from `version` on.
     pub(crate) fn set_successor_start(&mut self, version: u64) {
-        let writers = [(SUCCESSOR_ID, WriterRemoval { counter: 0, version_end: version })].into();
-        self.join(&Self { sequence: 0, writers });
+        self.raise_register(SUCCESSOR_ID, version);
+    }
+
+    /// Retires the writers that start below `version`.
+    pub(crate) fn set_retired_end(&mut self, version: u64) {
+        self.raise_register(RETIREMENT_ID, version);
+    }
+
+    fn raise_register(&mut self, id: WriterId, version_end: u64) {
+        self.join(&Self { sequence: 0, writers: [(id, WriterRemoval { counter: 0, version_end })].into() });
     }
 
     /// Ends the removal of the writers that satisfy `is_restored`.
@@ -214,7 +229,7 @@ mod tests {
 
     /// Returns the last dot of the writer with `rank`. The ids do not follow the ranks.
     fn get_last_dot(rank: u64) -> Dot {
-        WriterId(xxh3_64(&rank.to_le_bytes()) % SUCCESSOR_ID.0).get_dot(10 * rank + 9)
+        WriterId(xxh3_64(&rank.to_le_bytes()) % FIRST_REGISTER_ID.0).get_dot(10 * rank + 9)
     }
 
     fn remove_ranks(removal: &mut Removal, ranks: std::ops::Range<u64>, role: OwnerRole) {

@@ -80,6 +80,11 @@ impl Replay {
         self.get_process().map(|process| process.table_id)
     }
 
+    /// Returns whether the log's last process has run in another boot than `boot_id`, so that it routes no row.
+    pub fn is_of_other_boot(&self, boot_id: u64) -> bool {
+        self.get_process().is_some_and(|process| process.boot_id != boot_id)
+    }
+
     /// Returns about the most bytes that the log's rows take in a table.
     pub fn estimate_table_bytes(&self) -> usize {
         self.usage.estimate_table_bytes() * 5 / 4

@@ -46,9 +46,16 @@ impl Node {
 
     /// Joins a `removal` of this node's name, and ends it.
     pub(super) fn handle_own_removal(&mut self, removal: &Removal) {
-        if let Some(removal) = self.with_writer(|writer, cx| writer.join_removal(cx, removal)) {
-            let own_index = self.env.own_index;
-            self.topology.merge_removal(&mut self.env, own_index, &removal);
+        if self.with_writer(|writer, cx| writer.join_removal(cx, removal)) {
+            self.publish_own_removal();
+        }
+    }
+
+    /// Puts the removal in this node's history into its next link record.
+    pub(super) fn publish_own_removal(&mut self) {
+        let own_index = self.env.own_index;
+        if let Some(removal) = self.replicas[own_index].replica.history.get_removal() {
+            self.topology.merge_removal(&mut self.env, own_index, removal);
             self.with_topology(Topology::invalidate_own_record);
         }
     }

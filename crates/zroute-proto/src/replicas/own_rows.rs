@@ -35,11 +35,13 @@ impl ReplicaStore {
         }
         replica.history.set_live_boot_id(self.saved_state.get_boot_id());
         replay.get_removal().inspect(|removal| replica.history.join_removal(removal));
-        let Some(snapshot) = replay.get_snapshot().cloned() else {
+        let Some(mut snapshot) = replay.get_snapshot().cloned() else {
             replica.update_standings(&mut self.store);
             self.commit_replica(index);
             return Ok(());
         };
+        let retired_ids = snapshot.history.retire_writers(replica.history.get_retired_end());
+        snapshot.seen = snapshot.seen.select_writers(|id| !retired_ids.contains(&id));
         replica.prepare_entries(&snapshot);
         // The log's deletes come first, since its rows may need their space.
         let entries = replica.iter_entries(&self.store, |dot| snapshot.seen.contains(dot));
@@ -53,6 +55,9 @@ impl ReplicaStore {
 
         let (mut held, mut batch) = (Vec::new(), Batch::default());
         replay.visit_entries(|dot, change| {
+            if retired_ids.contains(&dot.writer) {
+                return;
+            }
             held.push(dot);
             if self.members[index].replica.get_seen().contains(dot) {
                 return;
@@ -139,6 +144,21 @@ impl ReplicaStore {
         self.update_mutes(env);
         self.update_visibility(env, index);
         true
+    }
+
+    /// Drops the retired writers of this node. Only a backup still has rows of them.
+    pub(crate) fn drop_own_retired_writers(&mut self, env: &mut Environment) {
+        let (index, replica) = (env.own_index, &mut self.members[env.own_index].replica);
+        let is_retired = |dot: Dot| replica.history.starts_below(dot.writer, replica.history.get_retired_end());
+        let entries = replica.iter_entries(&self.store, is_retired);
+        for (dot, id) in Vec::from_iter(entries.map(|entry| (entry.dot, entry.change.id.to_owned()))) {
+            replica.drop_entry(&mut self.store, &id, dot);
+        }
+        replica.history.drop_retired_writers();
+        replica.update_standings(&mut self.store);
+        self.own_revision += 1;
+        self.commit_replica(index);
+        self.publish_history(env, index);
     }
 
     /// Undoes the loaded pages whose last reply has not come.

@@ -117,6 +117,9 @@ impl ReplicaStore {
         let history = &mut self.members[index].replica.history;
         if history.get_removal().is_none_or(|held| !held.includes(removal)) {
             history.join_removal(removal);
+            if history.has_retired_writers() && index != env.own_index {
+                self.discard_replica(env, index);
+            }
             self.save_replica(index);
             self.publish_history(env, index);
         }

@@ -51,6 +51,10 @@ impl Synchronizer {
         if has_other_rows || cx.replicas[index].replica.history.get_lineage().is_forked() {
             self.send_routed(cx, &[owner], Payload::Diverged);
         }
+        // A merge would drop the entries from which the owner learns what each run has written.
+        if has_other_rows && neighbor == owner {
+            return;
+        }
         let seen = cx.replicas[index].replica.get_seen().clone();
         self.send_routed(cx, &[neighbor], Payload::SnapshotQuery(owner, seen, PageRequest::default()));
     }

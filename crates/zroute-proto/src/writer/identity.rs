@@ -17,13 +17,11 @@ use crate::event::WriteError;
 use crate::identity::control::ControlChange;
 use crate::identity::dots::{DotRange, DotSet, WriterId};
 use crate::identity::lineage::WriterRecord;
-use crate::identity::removal::{OwnerRole, Removal, SUCCESSOR_ID};
+use crate::identity::removal::{FIRST_REGISTER_ID, OwnerRole, Removal};
 use crate::limits::{MAX_ATOMIC_CHANGES, MAX_WRITERS, VERSION_LIMIT};
 use crate::timers::{Time, Timer};
 use crate::wire::{Notice, Phase};
 
-/// From this many writers on, each new one is logged as a warning.
-const WARNING_WRITER_COUNT: usize = 1024;
 /// The highest start that a writer takes from the clock. It is in the year 2112.
 const MAX_CLOCK_VERSION: u64 = VERSION_LIMIT / 2;
 /// Writers whose assigned dots the table remembers.
@@ -87,6 +85,7 @@ impl LocalWriter {
     /// That does not wait for the disk, so that a node with a failed disk still serves.
     pub(crate) fn establish(&mut self, cx: &mut Context<'_>) {
         self.discard_recovery_pages(cx);
+        self.drop_retired_writers(cx);
         cx.replicas.establish_own_rows(cx.env);
         let (history, writers) = (&cx.replicas[cx.env.own_index].replica.history, cx.replicas.get_table_writers());
         let continues = |dots: &DotRange| {
@@ -138,8 +137,10 @@ impl LocalWriter {
         // A revert of a virtual machine also restores the generator.
         let salt = hash_pair(seen.compute_hash(), cx.env.now.as_nanos() as u64);
         let ids = std::iter::repeat_with(|| WriterId(hash_pair(cx.env.rng.random(), salt) % WRITER_ID_LIMIT));
-        let id =
-            ids.into_iter().find(|id| !lineage.contains(*id) && *id != SUCCESSOR_ID).expect("the sequence is endless");
+        let id = ids
+            .into_iter()
+            .find(|id| !lineage.contains(*id) && *id < FIRST_REGISTER_ID)
+            .expect("the sequence is endless");
         let (mut record, has_gap) =
             (lineage.create_record(id, process.boot_id, process.table_id, seen), history.has_gap());
         record.min_verified_version = Self::get_min_verified_version(cx.replicas, cx.env);
@@ -173,14 +174,6 @@ impl LocalWriter {
         let Some(record) = self.identity.pending_record.take() else { return };
         cx.replicas.add_writers(cx.env, cx.env.own_index, std::slice::from_ref(&record));
         cx.env.counters.created_writers += 1;
-        let writer_count = cx.replicas[cx.env.own_index].replica.history.get_lineage().count_records();
-        if writer_count >= WARNING_WRITER_COUNT {
-            tracing::warn!(
-                writer_count,
-                limit = MAX_WRITERS,
-                "this node name has many writers; at the limit it needs a new name"
-            );
-        }
         self.writer_events.push_back(WriterEvent::Announced(Notice::WriterCreated { owner: cx.env.id, record }));
     }
 
@@ -231,6 +224,7 @@ impl LocalWriter {
         }
         self.identity.is_first_start &= !cx.state.is_fresh();
         self.announce_data_directory(cx);
+        self.advance_retirement(cx);
         self.schedule_merge(cx);
         if cx.replicas.is_short_of_space(cx.env.now) {
             self.expire_hidden_rows(cx);
@@ -243,6 +237,7 @@ impl LocalWriter {
             return false;
         }
         self.identity.must_drain_writes = false;
+        self.drop_retired_writers(cx);
         self.merge_due_reply(cx);
         if self.identity.has_ended {
             self.create_writer(cx);
@@ -334,8 +329,8 @@ impl LocalWriter {
         self.announce_dots(cx, quarantined.difference(&uncommitted));
     }
 
-    /// Joins a `removal` of this node's name, and ends it. Returns the name's removals if they have changed.
-    pub(crate) fn join_removal(&mut self, cx: &mut Context<'_>, removal: &Removal) -> Option<Removal> {
+    /// Joins a `removal` of this node's name, and ends it. Returns whether the name's removals have changed.
+    pub(crate) fn join_removal(&mut self, cx: &mut Context<'_>, removal: &Removal) -> bool {
         let history = &cx.replicas[cx.env.own_index].replica.history;
         let (mut own, lineage) = (history.get_removal().cloned().unwrap_or_default(), history.get_lineage());
         let (is_first_start, is_new) =
@@ -350,7 +345,9 @@ impl LocalWriter {
         };
         let mut received = own.clone();
         received.join(removal);
-        own.join_as_owner(removal, role).then_some(())?;
+        if !own.join_as_owner(removal, role) {
+            return false;
+        }
         if role == OwnerRole::Successor && !own.iter_hidden_dots().eq(received.iter_hidden_dots()) {
             let is_writing = cx.state.get_phase() != Phase::Joining;
             own.set_successor_start(if is_writing { self.next_version } else { Self::get_min_writer_start(cx) });
@@ -364,6 +361,10 @@ impl LocalWriter {
         self.schedule_hidden_row_expiry(cx);
         self.log.needs_checkpoint |= cx.state.get_phase() != Phase::Joining;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
-        Some(own)
+        self.identity.must_drain_writes |= cx.replicas[cx.env.own_index].replica.history.has_retired_writers();
+        if cx.state.get_phase() == Phase::Joining {
+            self.drop_retired_writers(cx);
+        }
+        true
     }
 }

@@ -16,6 +16,7 @@ mod plan;
 mod recovery;
 mod repeats;
 mod restores;
+mod retirement;
 mod route_removal;
 mod stall;
 #[cfg(test)]
@@ -116,6 +117,8 @@ pub(crate) enum WriterEvent {
     RecoveryAnswered,
     /// A merge has added changes of a peer to this node's rows.
     Merged,
+    /// The removal of this node's name has retired writers.
+    Retired,
 }
 
 #[derive(Debug, Default)]

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Context, LocalWriter, WriterEvent};
+use crate::data::forks::ForkBounds;
 use crate::data::label::NodeId;
 use crate::data::page::{Page, PageRequest, Transfer};
 use crate::data::snapshot::Snapshot;
@@ -145,8 +146,10 @@ impl LocalWriter {
 
     /// Records that some process of this name has reached `coverage`. Returns whether this node lacks a part of it.
     pub(crate) fn observe_coverage(&mut self, cx: &Context<'_>, coverage: &DotSet) -> bool {
-        let is_behind =
-            !self.get_committed_coverage(cx).is_superset(coverage) && coverage.get_version_end() <= MAX_PEER_VERSION;
+        let lacking = coverage.difference(&self.get_committed_coverage(cx));
+        // A peer can learn late that writers are retired.
+        let is_behind = lacking.get_version_end() > cx.replicas[cx.env.own_index].replica.history.get_retired_end()
+            && coverage.get_version_end() <= MAX_PEER_VERSION;
         self.recovery.is_disk_behind |= is_behind;
         is_behind
     }
@@ -316,8 +319,10 @@ impl LocalWriter {
         let mut repairs = Vec::new();
         if has_all_rows && self.recovery.scope == RecoveryScope::AllRows && (has_reused_dots || !has_new_changes) {
             let peer_entries = transfer.iter_held_entries(&snapshot).chain(snapshot.iter_entries());
-            let min_fork_version = self.continuity.get_min_fork_version();
-            repairs = replica.list_fork_repairs(cx.replicas.get_store(), &snapshot, peer_entries, min_fork_version);
+            let (min_fork_version, break_version) =
+                (self.continuity.get_min_fork_version(), self.continuity.get_break_version());
+            let bounds = ForkBounds { min_fork_version, break_version };
+            repairs = replica.list_fork_repairs(cx.replicas.get_store(), &snapshot, peer_entries, bounds);
             repairs.extend(replica.list_setting_repairs(&snapshot, self.continuity.get_min_unverified_version()));
         }
         let previous = (replica.digest, replica.history.hash_registers());

@@ -32,6 +32,11 @@ pub(super) struct Continuity {
     last_packet_at: Option<Time>,
     /// No restore has preceded it.
     verified: Sample,
+    /// The next version as of the last proof by the current series, and that by the previous one.
+    series_version: u64,
+    previous_series_version: u64,
+    /// The last packet was not of the current series, whose links may have ended unnoticed.
+    is_series_in_doubt: bool,
     /// What a packet from `next_update_at` on verifies.
     candidate: Sample,
     next_update_at: Time,
@@ -61,6 +66,11 @@ impl Continuity {
     pub(super) fn get_min_fork_version(&self) -> u64 {
         let is_known = self.may_be_restored() && self.last_repeat_at < Some(self.verified.time);
         if is_known { self.verified.next_version } else { 0 }
+    }
+
+    /// Returns a version that precedes the last break in the series of links, and so any restore. It can be 0.
+    pub(super) fn get_break_version(&self) -> u64 {
+        if self.is_series_in_doubt { self.series_version } else { self.previous_series_version }
     }
 
     pub(super) fn is_former_table(&self, table_id: u64) -> bool {
@@ -112,18 +122,21 @@ impl LocalWriter {
         let continues_series = |opened_at: Time| continuity.last_packet_at.is_some_and(|time| opened_at <= time);
         if !continues_series(opened_at) {
             if opening_times.any(continues_series) {
+                continuity.is_series_in_doubt = true;
                 return;
             }
+            continuity.previous_series_version = continuity.series_version;
             let has_writer =
                 cx.state.get_phase() != Phase::Joining || !cx.replicas.get_table_writers().assigned.is_empty();
             continuity.comparison_start = has_writer.then_some(now);
         }
-        continuity.last_packet_at = Some(now);
+        (continuity.last_packet_at, continuity.is_series_in_doubt) = (Some(now), false);
         if now < continuity.next_update_at {
             return;
         }
         let sample =
             std::mem::replace(&mut continuity.candidate, Sample { time: now, next_version: self.next_version });
+        continuity.series_version = sample.next_version;
         if let Some(start) = continuity.comparison_start {
             let is_comparing = cx.state.is_fresh()
                 && !self.recovery.is_active()

@@ -10,6 +10,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -182,6 +183,13 @@ impl DataDirectory {
         Ok(Some(Contacts { is_copy: file.birth_time.is_some() && file.birth_time != birth_time, ..file.content }))
     }
 
+    /// Returns whether another program may have replaced the log's content. Each write of the agent gives the file equal
+    /// change and modification times. A copy that keeps the latter cannot set the former, on any file system.
+    pub(super) fn is_log_replaced(&self) -> bool {
+        let metadata = self.get_file_path(LOG_FILE).metadata();
+        metadata.is_ok_and(|file| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec()))
+    }
+
     /// Durably replaces [`CONTACTS_FILE`]. After a failure, the file does not wrongly describe a fleet of one.
     pub(super) fn save_contacts(&self, contacts: &Contacts) -> io::Result<()> {
         if !contacts.is_sole_member() && matches!(self.load_contacts(), Ok(Some(stored)) if stored.is_sole_member()) {
@@ -212,6 +220,14 @@ impl DataDirectory {
         self.write_state_file(file_name, &content)?;
         states.insert(file_name.into(), content);
         Ok(())
+    }
+
+    /// Overwrites an existing state file, which needs no space on a full disk. It is neither atomic nor durable.
+    pub(super) fn overwrite_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
+        let bytes = serde_json::to_vec(&StateFile { format: STATE_FORMAT_VERSION, birth_time: None, content })?;
+        let mut file = OpenOptions::new().write(true).open(self.get_file_path(file_name))?;
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)
     }
 
     /// Deletes a state file. It may return after a power loss.
@@ -360,6 +376,9 @@ impl StagedFile {
         let file = self.file.try_clone()?;
         file.sync_all()?;
         fs::rename(&self.temporary_path, &self.path)?;
+        // The rename has set only the change time. A failure makes `DataDirectory::is_log_replaced` true, which is safe.
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let _ = futimens(&file, &Timestamps { last_access: now, last_modification: now });
         sync_parent_directory(&self.path)?;
         Ok(file)
     }

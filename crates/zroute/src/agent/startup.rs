@@ -91,14 +91,14 @@ impl PreparedAgent {
         let frontend_sockets = FrontendSockets::acquire(settings.get_listen_addresses(), sockets)?;
         let open_trace = |path| Trace::open(path).map(Arc::new).with_context(|| format!("trace-file {path:?}"));
         let trace = settings.trace_file.as_deref().map(open_trace).transpose()?;
-        let contacts = directory.load_contacts()?;
+        let mut contacts = directory.load_contacts()?;
         let synced_log = sync_previous_log(&directory.get_file_path(LOG_FILE));
         let (replay, corrupt_log) = replay_log(&directory.get_file_path(LOG_FILE))?;
         config.logged_table_id = replay.as_ref().and_then(Replay::get_table_id);
         let mute_import = MuteImport::load(&directory, contacts.as_ref())?;
         let (corrupt_copy_path, corruption_warning) = corrupt_log.map(|log| (log.copy_path, log.warning)).unzip();
         let mut log_file = LogFile::new(directory.get_file_path(LOG_FILE), corrupt_copy_path);
-        wait_for_moved_table(&directory, &table_path, boot_id);
+        config.has_moved_table = wait_for_moved_table(&directory, &table_path, boot_id);
         // This comes last, since it may overwrite the table that proxies read.
         let (writer, table_lock) = open_table(
             &table_path,
@@ -118,6 +118,14 @@ impl PreparedAgent {
             );
         }
         let frontends = Frontends::start(frontend_sockets, &table)?;
+        // Only peers can have what such a log lacks. After a reboot or with the table, it decides no route.
+        if !has_resumed_table
+            && replay.as_ref().is_some_and(|replay| !replay.is_of_other_boot(boot_id))
+            && (corruption_warning.is_some() || directory.is_log_replaced())
+            && let Some(contacts) = contacts.as_mut().filter(|contacts| !contacts.is_sole_member())
+        {
+            contacts.is_copy = true;
+        }
         let is_original_disk = contacts.as_ref().is_some_and(|contacts| !contacts.is_copy);
         let (mut node, start_time) = create_node(config, boot_id, contacts, writer, replay)?;
         log_file.durable = synced_log.filter(|_| !node.is_log_behind());

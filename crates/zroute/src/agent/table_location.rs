@@ -30,19 +30,21 @@ impl TableLocation {
 }
 
 /// Blocks until the previous process's table is stale, if that is not at `path`. It would stay fresh without the stops
-/// that this process applies.
-pub(super) fn wait_for_moved_table(directory: &DataDirectory, path: &Path, boot_id: u64) {
-    let Some(location) = TableLocation::from_path(path, boot_id) else { return };
-    let may_have_readers = match directory.load_state::<TableLocation>(TABLE_LOCATION_FILE) {
-        Ok(Some(previous)) if previous == location => return,
-        Ok(previous) => previous.is_some_and(|previous| previous.boot_id == boot_id),
-        Err(_) => true,
+/// that this process applies. Returns whether it is known to be elsewhere.
+pub(super) fn wait_for_moved_table(directory: &DataDirectory, path: &Path, boot_id: u64) -> bool {
+    let Some(location) = TableLocation::from_path(path, boot_id) else { return false };
+    let is_moved = match directory.load_state::<TableLocation>(TABLE_LOCATION_FILE) {
+        Ok(Some(previous)) if previous == location => return false,
+        Ok(previous) => Some(previous.is_some_and(|previous| previous.boot_id == boot_id)),
+        Err(_) => None,
     };
-    if may_have_readers {
+    if is_moved != Some(false) {
         tracing::info!("waiting {STALE_TIMEOUT:?} until the table at the previous location is stale");
         std::thread::sleep(STALE_TIMEOUT);
     }
-    if let Err(error) = directory.save_state(TABLE_LOCATION_FILE, &location) {
+    let result = directory.save_state(TABLE_LOCATION_FILE, &location);
+    if let Err(error) = result.or_else(|_| directory.overwrite_state(TABLE_LOCATION_FILE, &location)) {
         tracing::warn!(%error, "cannot write {TABLE_LOCATION_FILE}");
     }
+    is_moved == Some(true)
 }

@@ -28,3 +28,4 @@ mod suspensions;
 mod uniform_topology;
 mod verdicts;
 mod waits;
+mod writer_retirement;

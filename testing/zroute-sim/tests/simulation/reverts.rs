@@ -41,6 +41,32 @@ fn stop_under_the_version_of_an_abandoned_start_takes_effect() -> TestResult {
     })
 }
 
+/// K604. Each write takes the version of an abandoned one, and no run has changed a key of the other.
+#[test]
+fn write_just_after_an_unreported_revert_takes_effect() -> TestResult {
+    let running = Some(State::Running);
+    let cases: [(_, _, [&[_]; 3]); 4] = [
+        (vec![(2, running)], vec![(3, running)], [&[0, 1, 2, 3], &[], &[]]),
+        (vec![(2, running), (0, Some(State::Stopped))], vec![(3, running), (4, running)], [&[1, 2, 3, 4], &[], &[0]]),
+        (
+            vec![(2, running), (3, running), (4, running)],
+            vec![(1, running), (5, running)],
+            [&[0, 1, 2, 3, 4, 5], &[], &[]],
+        ),
+        (vec![(2, running), (3, running)], vec![(1, None)], [&[0, 2, 3], &[], &[]]),
+    ];
+    cases.into_iter().try_for_each(|(abandoned_changes, changes, expected_rows)| {
+        run_scenario(THREE_REGIONS, |simulation| {
+            simulation.run_for(seconds(3.0))?;
+            revert_write(simulation, ClientWrite::Changes(abandoned_changes.clone()))?;
+            simulation.commit_write(OWNER, ClientWrite::Changes(changes.clone()))?;
+            simulation.run_until_converged()?;
+            assert_rows(simulation, OWNER, expected_rows);
+            Ok(())
+        })
+    })
+}
+
 #[test]
 fn reverted_replica_catches_up() -> TestResult {
     run_scenario(THREE_REGIONS, |simulation| {

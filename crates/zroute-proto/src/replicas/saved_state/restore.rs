@@ -212,7 +212,7 @@ impl ReplicaStore {
         self.saved_state.needs_checkpoint = state.needs_checkpoint;
         self.saved_state.has_all_own_rows = state.has_all_own_rows;
         self.saved_state.writers = state.writers.clone();
-        if is_table_outdated(&self.store.table, &state, &replay) {
+        if env.config.has_moved_table || is_table_outdated(&self.store.table, &state, &replay) {
             tracing::warn!(
                 "a later process has used another table, so this one's rows are hidden until they are confirmed"
             );
