@@ -25,7 +25,8 @@ Cursors were left out, since they would be a second mechanism that helps only on
 | --- | --- |
 | A fetch is accepted if the upstream's versions include the follower's, and it routes no row that is withdrawn, or unrouted with the same dot | A reboot and a withdrawal end a route without a version |
 | Otherwise it is accepted 10 s after the owner's last update, if the upstream routes the owner | The fleet can lose a change for good, and the owner must not stay masked. Such an upstream has every stop of that age that still exists |
-| A stored row that the upstream has not seen is replaced only by a higher version, and otherwise hidden | Changes other than stops can be later than 10 s |
+| A stored row is hidden, and not replaced, by a lower version of the same writer or by one that had arrived before | Changes other than stops can be later than 10 s. A new writer's versions can be lower than lost ones ([K1042](../bugs/followers/k1042-new-writer-is-hidden.md)) |
+| An owner that the table does not know is hidden until it is verified | The table may have been lost, or have forgotten it ([U4, K1040](../bugs/followers/u4-forgotten-stops.md)) |
 | The versions are in the owner's journal in the table | They are committed with the rows, so a kill needs no other state |
 | A pending owner keeps its routes for 4 s, and holds back the renewal meanwhile | Masking at once would make each change of upstream give stale answers |
 | Freshness is the echo of the follower's own clock, behind all earlier changes | Queues and pauses on either side count toward the age, and no clock is compared |
@@ -35,7 +36,13 @@ A merge of each row by its dot was considered instead of the first rule. It need
 An upstream that is cut off from its fleet stays fresh, and then counts the others as dead. So the follower looks for another once at most half of the owners are routed and
 not overdue, which is 3.5 s after a cut. A switch for any single overdue owner would move all followers at each death in the fleet.
 
-Two fleets can have the same `cluster` and token. Key fingerprints would tell them apart, but a follower can miss a whole rotation. Writer ids are random and last, so an upstream must share one with the table.
+Two fleets can have the same `cluster` and token. Key fingerprints would tell them apart, but a follower can miss a whole rotation. Writer ids are random and last, so an upstream must share one with the table. All writers can leave too,
+so a common key fingerprint now suffices as well ([K1043](../bugs/followers/k1043-own-fleet-is-refused.md)).
+
+## Extending the frames
+
+postcard ignores the bytes after a value, so `Hello` and `Pong` end with an optional extension that 0.4.0 skips. Its presence tells a follower that it may send the
+request that 0.4.0 lacks. A second protocol name was rejected: each side would have kept both encodings.
 
 ## Cost
 

@@ -14,7 +14,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from threading import Event, Lock, Thread
 
-from disks import fill_file_system, mount_table_file_system, release_file_system
+from disks import fill_file_system, mount_table_file_system, mount_tmpfs, release_file_system
 from followers import Follower
 from harness import REQUEST_ERRORS, Fleet, Node, make_upsert, report_result
 from network_clients import decode_serial, encode_serial, query_dns
@@ -196,7 +196,8 @@ with fleet:
     for owner in owners:
         write_all_rows(owner)
         Thread(target=run_writer, args=(owner, random.Random(generator.random())), daemon=True).start()
-    followers = [Follower(fleet, index, upstreams[index:]) for index in range(2)]
+    small_table_path = mount_tmpfs(fleet.directory / "small-follower", "64m") / "table"
+    followers = [Follower(fleet, 0, upstreams, small_table_path), Follower(fleet, 1, upstreams[1:])]
     for node in [*fleet.nodes, *followers]:
         Thread(target=run_reader, args=(node,), daemon=True).start()
     for _ in range(episode_count):
@@ -210,6 +211,7 @@ with fleet:
             # An owner's reboot would unroute its rows without a write.
             targets = [node for node in targets if kind != "reboot" or node not in owners]
             targets = [node for node in targets if kind != "full" or node in small_nodes]
+            targets += followers[:1] * 2 * (kind == "full")
             node = generator.choice(owners if kind == "drain" else targets + followers * (kind in ("pause", "kill")))
             duration_s = generator.choice([0, 1, 3, 7, 16])
             print(f"{time.monotonic():.1f}: {kind} of {node.name} for {duration_s} s")

@@ -10,7 +10,7 @@ the stopped instance, and the follower's memory grows with each page. The fetch 
 --control ends the load at the restart. The script needs 3 cores and 2 GiB.
 """
 
-# case: open soak K1045
+# case: fixed soak K1045
 
 import json
 import multiprocessing

@@ -56,6 +56,7 @@ pub use data::page::{Page, PageRequest};
 pub use data::pinned_rows::{PinExpired, PinnedRows};
 pub use data::snapshot::Snapshot;
 pub use data::store::{CapturedChanges, CapturedRow, MAX_CAPTURED_BYTES, OmittedApps, RowChange};
+pub use data::table_space::SpaceEffect;
 pub use data::transaction::{SealedTransaction, Transaction, TransactionHeader};
 pub use data::write_mark::UnknownVersion;
 pub use detector::OVERDUE_LAG;

@@ -15,7 +15,8 @@ repeating the write nor restarting the follower helps.
 --control leaves the clock correct.
 """
 
-# case: open K1042
+# case: fixed K1042
+# case: fixed K1042 -- --fleet
 
 import json
 import sys

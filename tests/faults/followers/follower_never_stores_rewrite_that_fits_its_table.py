@@ -11,7 +11,7 @@ every attempt, so its answers stay stale and DNS keeps the stopped instance. Onl
 --control keeps the follower running during the deploy.
 """
 
-# case: open K1044
+# case: fixed K1044
 
 import os
 import time

@@ -11,7 +11,8 @@ route.
 --control lets the new worker write before the follower loses its connection.
 """
 
-# case: open K1043
+# case: fixed K1043
+# case: fixed K1043 -- --upstream-restart
 
 import signal
 import sys

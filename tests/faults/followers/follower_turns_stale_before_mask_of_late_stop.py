@@ -11,7 +11,7 @@ loses the time from the ping to its answer, and then needs another ping and anot
 --control leaves the stop out of the bulk write.
 """
 
-# case: open K1221
+# case: fixed K1221
 
 import os
 import time

@@ -10,7 +10,8 @@ Got: HTTP, DNS and the example proxy use the instance again, and its domain reso
 --control keeps the server in the fleet.
 """
 
-# case: open K1040
+# case: fixed K1040
+# case: fixed K1040 -- --remove
 
 import sys
 import time

@@ -12,7 +12,7 @@ in DNS, for as long as the tmpfs is full.
 --control leaves space in the tmpfs.
 """
 
-# case: open K1041
+# case: fixed K1041
 
 import os
 import socket

@@ -8,7 +8,7 @@ Got: a fresh route with the version from before the stop, until that upstream co
 --control keeps the table.
 """
 
-# case: open U4
+# case: fixed U4
 
 import time
 

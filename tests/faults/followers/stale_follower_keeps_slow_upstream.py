@@ -7,7 +7,7 @@ Expected: the follower is stale for at most 15 s of 70 s.
 --control stops the path entirely, which the follower detects.
 """
 
-# case: open K1047
+# case: fixed K1047
 
 import contextlib
 import itertools

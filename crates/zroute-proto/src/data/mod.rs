@@ -31,6 +31,7 @@ pub(crate) mod snapshot;
 pub(crate) mod standings;
 pub(crate) mod store;
 pub(crate) mod stream;
+pub(crate) mod table_space;
 mod tagged_change;
 pub(crate) mod transaction;
 pub(crate) mod withdrawals;

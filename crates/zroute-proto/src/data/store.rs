@@ -12,7 +12,6 @@ use super::change_history::ChangeRecorder;
 use super::pinned_rows::PinRegistry;
 use crate::encoding::HashSet;
 use crate::identity::dots::{Dot, WriterId};
-use crate::limits::MAX_ATOMIC_CHANGES;
 
 /// The most memory for the rows of one event. A merge or a purge can change all rows of an owner at once.
 pub const MAX_CAPTURED_BYTES: usize = 16 << 20;
@@ -231,25 +230,9 @@ impl Store {
         }));
     }
 
-    /// Reserves the space for one of many changes that need not be atomic. It may commit the earlier ones, which frees
-    /// the rows that they replace, and compact the table.
+    /// See [`Change::reserve_space`].
     pub(crate) fn reserve_change(&mut self, change: &Change<'_>) -> Result<(), CapacityError> {
-        let table = &mut self.table;
-        if table.count_uncommitted_records() >= 2 * MAX_ATOMIC_CHANGES {
-            table.commit();
-        }
-        let reserve = |table: &mut Writer| match change.content {
-            None => Ok(()),
-            Some(_) if change.is_indexed() => table.reserve(1, change.count_bytes()),
-            Some(_) => table.reserve_unrouted_row(change.count_bytes()),
-        };
-        reserve(table).or_else(|_| {
-            table.commit();
-            reserve(table).or_else(|_| {
-                while table.reclaim_space() {}
-                reserve(table)
-            })
-        })
+        change.reserve_space(&mut self.table)
     }
 
     /// Upserts `row`, or deletes `id` if it is `None`.

@@ -252,6 +252,13 @@ impl DotSet {
         }
     }
 
+    /// Returns all dots of this set's writers that follow their last dots in it.
+    pub fn get_later_dots(&self) -> Self {
+        let ranges =
+            self.iter_ranges().map(|range| range.writer.get_dots(self.get_writer_end(range.writer)..VERSION_LIMIT));
+        Self(ranges.map(DotRange::pack).collect())
+    }
+
     /// Returns the dots that are not in `other`.
     pub fn difference(&self, other: &Self) -> Self {
         Self(self.0.difference(&other.0))

@@ -1,6 +1,8 @@
 //! The dispatch of heartbeats, and of what they reveal.
 
-use super::Node;
+use std::time::Duration;
+
+use super::{MemberView, Node};
 use crate::lifecycle::Lifecycle;
 use crate::network::{ConnectionId, Network};
 use crate::stops::{self, StopTracker};
@@ -27,6 +29,15 @@ impl Node {
     /// `Time::MAX`. It can change in either direction with each [`Self::advance`], and the driver's renewal must follow at once.
     pub fn get_table_expiry(&self) -> Time {
         self.stops.get_table_expiry()
+    }
+
+    /// Returns whether the table is known to have all stops that `member` had committed `age` before the last
+    /// [`Self::advance`]. No input may have followed that call.
+    pub fn has_stops_of_age(&self, member: &MemberView<'_>, age: Duration) -> bool {
+        member.index == self.env.own_index
+            || member.is_routable
+                && member.lag.is_some_and(|lag| lag <= age)
+                && !self.stops.is_stop_pending(member.index)
     }
 
     /// Compares the replicas with the heartbeats' summaries. The table must have no uncommitted rows.

@@ -108,6 +108,8 @@ pub struct MemberView<'a> {
     pub is_drained: bool,
     /// Rows with these dots are not routed, because of a stop or a verdict that this node has not stored.
     pub withdrawn_dots: Option<&'a Arc<BTreeSet<Dot>>>,
+    /// It is this node, and [`Node::table`] lacks changes of `versions`. Only that table then records the withdrawals.
+    pub has_overflow: bool,
     /// Digest of the version and content of each of its rows.
     pub digest: u64,
     /// The versions that this node has seen.
@@ -314,6 +316,7 @@ impl Node {
             unroutable_reason: get_shown_reason(member),
             is_drained: member.replica.is_drained(),
             withdrawn_dots: member.replica.withdrawals.as_ref().map(|withdrawals| &withdrawals.row_dots),
+            has_overflow: self.replicas.has_overflow(member.index),
             replica: &member.replica,
             standing_revision: self.replicas.get_standing_revision(),
             digest: member.replica.digest,

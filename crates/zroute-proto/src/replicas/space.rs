@@ -9,6 +9,7 @@ use super::ReplicaStore;
 use crate::data::change::{Change, MAX_CHANGE_BYTES};
 use crate::data::page::Transfer;
 use crate::data::snapshot::Snapshot;
+use crate::data::table_space::SpaceEffect;
 use crate::durations::MERGE_GRACE;
 use crate::encoding::HashSet;
 use crate::environment::Environment;
@@ -21,14 +22,6 @@ const INDEX_OVERHEAD_BYTES: usize = 48;
 /// Covers the table's slack, the commit of one row, and the free space below one step of the file's growth.
 const WORKING_BYTES: usize = 512 << 10;
 
-/// What a change does to the table's free space, in the order of application.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum SpaceEffect {
-    Delete,
-    NoGrowth,
-    Growth,
-}
-
 /// Returns the app and the metadata, which rows may share.
 fn get_text(change: Change<'_>) -> Option<(&str, &[u8])> {
     change.content.map(|content| (content.app, content.metadata))
@@ -36,11 +29,7 @@ fn get_text(change: Change<'_>) -> Option<(&str, &[u8])> {
 
 impl ReplicaStore {
     pub(super) fn classify_change(&self, index: OwnerIndex, change: &Change<'_>) -> SpaceEffect {
-        match self.store.table.get_row(index, change.id) {
-            _ if change.content.is_none() => SpaceEffect::Delete,
-            Some(previous) if Change::from(previous).count_bytes() >= change.count_bytes() => SpaceEffect::NoGrowth,
-            _ => SpaceEffect::Growth,
-        }
+        change.get_space_effect(&self.store.table, index)
     }
 
     /// Stores `entries` of a masked owner in as many commits as the space requires. The last one is left to the caller.

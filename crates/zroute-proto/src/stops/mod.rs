@@ -159,6 +159,11 @@ impl StopTracker {
         self.expiries.first().map_or(NEVER, |(expires_at, _)| *expires_at)
     }
 
+    /// Returns whether the heartbeats of the owner `index` have named a stop that its replica lacks.
+    pub(crate) fn is_stop_pending(&self, index: OwnerIndex) -> bool {
+        self.pending_owners.contains_key(&index)
+    }
+
     /// Returns when [`Self::check_pending_owners`] has to mask an owner, however many are pending.
     pub(crate) fn get_mask_deadline(&self) -> Time {
         self.expiries.first().map_or(NEVER, |(expires_at, _)| *expires_at - MIN_MASK_LEAD)

@@ -269,7 +269,7 @@ impl Driver {
     }
 
     /// Returns how long before `advance_time` a renewal must be dated, so that it does not outlast a missing stop's deadline.
-    pub(super) fn get_renewal_age(&self) -> Duration {
+    fn get_renewal_age(&self) -> Duration {
         (self.advance_time + STALE_TIMEOUT).saturating_sub(self.node.get_table_expiry())
     }
 

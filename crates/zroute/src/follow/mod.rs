@@ -2,6 +2,8 @@
 //!
 //! The upstream's side is in `agent::followers` and `api::followers`. It keeps only a queue for each follower.
 
+mod fetched_rows;
+mod fleet;
 mod owner_rows;
 mod replica;
 mod session;

@@ -1,22 +1,17 @@
 //! One owner's rows in a follower's table, and the versions that they reflect.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use zroute_proto::{Dot, DotSet};
+use zroute_proto::{Dot, DotSet, SpaceEffect};
 use zroute_table::{CapacityError, OwnerIndex, OwnerVisibility, Row, Standing, Withdrawal, Writer};
 
-use super::wire::{Head, KnownRows, RowStatus, RowUpdate, append_value, collect_dots};
+use super::wire::{Head, OwnerFlags, RowStatus, RowUpdate, append_value};
 
-/// The rows of the pages of one fetch, by id.
-pub(super) type FetchedRows<'a> = HashMap<&'a str, RowUpdate<'a>>;
+/// An owner that does not fit leaves this much space for the changes of the others.
+const HELD_BYTES: usize = 256 << 10;
 
-pub(super) fn decode_pages(pages: &[Vec<u8>]) -> anyhow::Result<FetchedRows<'_>> {
-    let mut rows = FetchedRows::new();
-    for page in pages {
-        rows.extend(RowUpdate::decode_all(page)?.into_iter().map(|update| (update.change.id, update)));
-    }
-    Ok(rows)
-}
+/// The last update of each id.
+pub(super) type UpdatesById<'a> = HashMap<&'a str, RowUpdate<'a>>;
 
 pub(super) struct OwnerRows {
     pub(super) index: OwnerIndex,
@@ -50,23 +45,8 @@ impl OwnerRows {
         RowStatus::new(row.standing, table.get_withdrawal(self.index, row.id).is_some())
     }
 
-    /// Lists `fetched`, and the stored rows that they do not replace.
-    pub(super) fn list_known_rows(&self, table: &Writer, fetched: &FetchedRows<'_>) -> KnownRows {
-        let withdrawn_dots = Vec::from_iter(table.iter_withdrawn_rows(self.index).map(|(row, _)| Dot::from(&row)));
-        let withdrawn_dots = collect_dots(withdrawn_dots);
-        let stored = table.iter_rows(self.index).filter(|row| !fetched.contains_key(row.id)).map(|row| {
-            let dot = Dot::from(&row);
-            (RowStatus::new(row.standing, withdrawn_dots.contains(dot)), dot)
-        });
-        let mut dots_by_status = BTreeMap::<_, Vec<_>>::new();
-        for (status, dot) in stored.chain(fetched.values().map(|update| (update.status, update.dot))) {
-            dots_by_status.entry(status).or_default().push(dot);
-        }
-        dots_by_status.into_iter().map(|(status, dots)| (status, collect_dots(dots))).collect()
-    }
-
     /// Returns whether `fetched` would route a row that an upstream has unrouted without a version of its own.
-    pub(super) fn is_any_revived_by(&self, table: &Writer, fetched: &FetchedRows<'_>) -> bool {
+    pub(super) fn is_any_revived_by(&self, table: &Writer, fetched: &UpdatesById<'_>) -> bool {
         fetched.values().filter(|update| update.status == RowStatus::Current).any(|update| {
             table.get_row(self.index, update.change.id).is_some_and(|stored| match self.get_status(table, &stored) {
                 RowStatus::Withdrawn => true,
@@ -81,7 +61,7 @@ impl OwnerRows {
         &mut self,
         table: &mut Writer,
         head: &Head,
-        mut fetched: FetchedRows<'_>,
+        mut fetched: UpdatesById<'_>,
         row_dots: &DotSet,
     ) -> Result<(), CapacityError> {
         fetched.retain(|_, update| row_dots.contains(update.dot));
@@ -91,47 +71,105 @@ impl OwnerRows {
         self.apply_updates(table, head, &Vec::from_iter(deletes.chain(fetched.into_values())))
     }
 
-    /// Commits `updates` with the versions of `head`, and sets its flags. After an error no row has changed.
+    /// Commits `updates` with the versions of `head`, and sets its flags. After an error the owner is masked, and has
+    /// their stops and a part of the rest.
     pub(super) fn apply_updates(
         &mut self,
         table: &mut Writer,
         head: &Head,
         updates: &[RowUpdate<'_>],
     ) -> Result<(), CapacityError> {
-        let (index, id) = (self.index, head.get_id());
         self.restrict_flags(table, head.flags.visibility, head.flags.is_confirmed);
+        let previous_versions = std::mem::replace(&mut self.versions, head.versions.clone());
         let mut journal_entry = Vec::new();
         append_value(&mut journal_entry, &head.versions);
-        table.reserve_owner_journal(index, journal_entry.len())?;
         let upserts = updates.iter().filter(|update| update.change.content.is_some());
-        table.reserve(upserts.clone().count(), upserts.map(|update| update.change.count_bytes()).sum())?;
-        table.replace_owner_journal(index, &journal_entry)?;
-        self.versions.clone_from(&head.versions);
-        for &RowUpdate { change, dot, status } in updates {
-            let row = change.to_row(id, dot, status.get_standing());
-            let stored = table.get_row_summary(index, change.id).map(Dot::from);
-            // The upstream has not seen the stored row. That stays as a tombstone, so that no older version is shown.
-            let is_older = |stored: Dot| row.is_none_or(|row| row.version < stored.version);
-            self.outdated_ids.remove(change.id);
-            match row {
-                _ if stored.is_some_and(|stored| !head.versions.contains(stored) && is_older(stored)) => {
-                    table.set_row_standing(index, change.id, Standing::Removed);
-                    self.outdated_ids.extend((status == RowStatus::Current).then(|| change.id.to_owned()));
-                }
-                Some(row) => table.upsert_row(index, &row),
-                None => table.delete_row(index, change.id),
-            }
-            if status == RowStatus::Withdrawn {
-                table.withdraw_row(index, change.id, Withdrawal::Stop);
-            }
+        let reservation = table.reserve_owner_journal(self.index, journal_entry.len()).and_then(|()| {
+            table.reserve(upserts.clone().count(), upserts.map(|update| update.change.count_bytes()).sum())?;
+            table.replace_owner_journal(self.index, &journal_entry)
+        });
+        if reservation.is_ok() {
+            updates.iter().for_each(|update| self.apply_update(table, head, update, &previous_versions));
+        } else {
+            // Without space, the second attempt follows the deletes.
+            let _ = table.replace_owner_journal(self.index, &journal_entry);
+            let result = self.apply_updates_separately(table, head, updates, &previous_versions);
+            table.hold_space(0);
+            table.commit();
+            let result = result.and(table.replace_owner_journal(self.index, &journal_entry));
+            table.commit();
+            result?;
         }
-        table.set_owner_gap(index, head.flags.has_gap || !self.outdated_ids.is_empty());
+        table.set_owner_gap(self.index, head.flags.has_gap || !self.outdated_ids.is_empty());
         table.commit();
         table.release_closed_gaps();
-        table.set_owner_overdue(index, head.flags.is_overdue);
-        table.set_owner_confirmed(index, head.flags.is_confirmed);
-        table.set_owner_visibility(index, head.flags.visibility);
+        self.set_flags(table, head.flags);
         Ok(())
+    }
+
+    /// Masks the owner, and stores `updates` in as many commits as the space requires. The last one is left to the caller.
+    fn apply_updates_separately(
+        &mut self,
+        table: &mut Writer,
+        head: &Head,
+        updates: &[RowUpdate<'_>],
+        previous_versions: &DotSet,
+    ) -> Result<(), CapacityError> {
+        self.restrict_flags(table, OwnerVisibility::LastKnown, false);
+        table.set_owner_gap(self.index, true);
+        let last_updates: HashMap<_, _> = updates.iter().map(|update| (update.change.id, update)).collect();
+        let classify = |update: &RowUpdate<'_>| update.change.get_space_effect(table, self.index);
+        let mut updates = Vec::from_iter(last_updates.into_values().map(|update| (classify(update), update)));
+        updates.sort_unstable_by_key(|(effect, _)| *effect);
+        for &(_, RowUpdate { change, dot, status }) in &updates {
+            let row = change.to_row(head.get_id(), *dot, Standing::Current);
+            if *status != RowStatus::Current || !row.is_some_and(|row| row.is_serving()) {
+                // This needs no space, and the next fetch replaces the row.
+                table.set_row_standing(self.index, change.id, Standing::Removed);
+            }
+        }
+        table.commit();
+        for (effect, update) in updates {
+            if effect == SpaceEffect::Growth {
+                table.hold_space(HELD_BYTES);
+            }
+            update.change.reserve_space(table)?;
+            self.apply_update(table, head, update, previous_versions);
+        }
+        Ok(())
+    }
+
+    fn apply_update(&mut self, table: &mut Writer, head: &Head, update: &RowUpdate<'_>, previous_versions: &DotSet) {
+        let (&RowUpdate { change, dot, status }, index) = (update, self.index);
+        let row = change.to_row(head.get_id(), dot, status.get_standing());
+        // Versions order only the changes of one writer. Another writer's row is older if it had arrived before.
+        let is_older = |stored: Dot| match row {
+            None => !head.versions.contains(stored),
+            Some(_) if dot.version >= stored.version => false,
+            Some(_) => {
+                dot.writer == stored.writer || !head.versions.contains(stored) && previous_versions.contains(dot)
+            }
+        };
+        self.outdated_ids.remove(change.id);
+        match row {
+            // The stored row stays as a tombstone, so that no older version is shown.
+            _ if table.get_row_summary(index, change.id).map(Dot::from).is_some_and(is_older) => {
+                table.set_row_standing(index, change.id, Standing::Removed);
+                self.outdated_ids.extend((status == RowStatus::Current).then(|| change.id.to_owned()));
+            }
+            Some(row) => table.upsert_row(index, &row),
+            None => table.delete_row(index, change.id),
+        }
+        if status == RowStatus::Withdrawn {
+            table.withdraw_row(index, change.id, Withdrawal::Stop);
+        }
+    }
+
+    /// Sets all of `flags` but the gap.
+    pub(super) fn set_flags(&self, table: &mut Writer, flags: OwnerFlags) {
+        table.set_owner_overdue(self.index, flags.is_overdue);
+        table.set_owner_confirmed(self.index, flags.is_confirmed);
+        table.set_owner_visibility(self.index, flags.visibility);
     }
 
     /// Lowers what lookups show of the owner to these values, and raises neither.

@@ -27,6 +27,7 @@ const SESSION_INTERVAL: Duration = Duration::from_secs(1);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const TABLE_TOPIC: &str = "table-path";
 const LAG_TOPIC: &str = "lag";
+const SPACE_TOPIC: &str = "space";
 
 /// What other threads see of the follower.
 #[derive(Clone, Default)]
@@ -46,7 +47,7 @@ impl FollowerStatus {
     /// A failed upstream is dialed again only when it is needed, so its error is outdated while another one serves.
     pub(crate) fn list_warnings(&self, is_fresh: bool) -> Vec<String> {
         let is_served = is_fresh && self.upstream.is_some();
-        let is_current = |topic: &str| !is_served || [TABLE_TOPIC, LAG_TOPIC].contains(&topic);
+        let is_current = |topic: &str| !is_served || [TABLE_TOPIC, LAG_TOPIC, SPACE_TOPIC].contains(&topic);
         self.warnings.iter().filter(|(topic, _)| is_current(topic)).map(|(_, warning)| warning.clone()).collect()
     }
 }
@@ -120,7 +121,7 @@ impl<'a> Follower<'a> {
         select_all(attempts).await.0
     }
 
-    /// Returns once `current` has lost most of the fleet or lags behind the table, and another upstream routes more owners.
+    /// Returns once `current` has lost most of the fleet, lags behind the table or is too slow, and another upstream is better.
     async fn find_replacement(&self, current: &str) -> (&'a str, Connection) {
         let get_threshold = || self.replica.borrow().get_replacement_threshold(read_boot_clock());
         let attempts = self.upstreams.iter().map(|address| {
@@ -158,7 +159,7 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// `requests` is bounded, since an owner has at most one outstanding fetch.
+    /// `requests` is bounded, since an owner has at most one outstanding fetch, and a pong causes one verification.
     async fn receive_messages(
         &self,
         address: &str,
@@ -169,7 +170,7 @@ impl<'a> Follower<'a> {
             self.replica.borrow_mut().take_requests().into_iter().for_each(|request| _ = requests.send(request));
             let frame = read_frame(&mut reader, MAX_MESSAGE_BYTES, SILENCE_TIMEOUT).await?;
             let message = postcard::from_bytes(&frame).context("a frame does not decode")?;
-            let (is_pong, mut replica) = (matches!(message, Message::Pong(_)), self.replica.borrow_mut());
+            let (is_pong, mut replica) = (matches!(message, Message::Pong(..)), self.replica.borrow_mut());
             replica.handle_message(read_boot_clock(), message)?;
             if is_pong && replica.is_published() {
                 self.publish_status(&replica);
@@ -201,6 +202,8 @@ impl<'a> Follower<'a> {
         let describe =
             |node| format!("the upstream lacks changes of {node} that this table has, so that server is masked");
         self.set_warning(LAG_TOPIC, lagging_nodes().min().map(describe));
+        let describe = |(node, error)| format!("cannot store the rows of {node}, so that server is masked: {error}");
+        self.set_warning(SPACE_TOPIC, replica.find_space_error().map(describe));
         self.status.send_modify(|status| {
             status.region = replica.get_table().iter_regions().next().map_or("", |(_, name)| name).to_owned();
             status.row_count = replica.get_table().get_total_row_count() as u64;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 use zroute_proto::{Change, Dot, DotSet, NodeId, parse_label};
 use zroute_table::{OwnerIndex, OwnerVisibility, Row, Standing, Writer};
 
 pub(crate) const PATH: &str = "/v1/follow";
-/// The value of the header `Upgrade`. It changes with the encoding.
+/// The value of the header `Upgrade`. It changes unless the previous release can ignore a new encoding.
 pub(crate) const PROTOCOL_NAME: &str = "zroute-follow/1";
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -32,6 +32,18 @@ pub(crate) enum Request {
     Ping(Duration),
     /// Asks for the owner's rows that differ from the known ones.
     Fetch(NodeId, KnownRows),
+    /// Asks of which `owners` the upstream has all stops that are older than `age`. It needs an [`Extension`].
+    VerifyOwners { age: Duration, owners: Vec<NodeId> },
+}
+
+/// The end of a frame, which 0.4.0 neither sends nor reads.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub(crate) key_fingerprints: Vec<String>,
+}
+
+fn deserialize_extension<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Extension>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The first frame from an upstream.
@@ -41,6 +53,8 @@ pub(crate) struct Hello {
     pub(crate) are_rows_missing: bool,
     pub(crate) regions: Vec<String>,
     pub(crate) heads: Vec<Head>,
+    #[serde(deserialize_with = "deserialize_extension")]
+    pub(crate) extension: Option<Extension>,
 }
 
 /// Any later frame from an upstream. `rows` are consecutive encodings of [`RowUpdate`].
@@ -73,9 +87,11 @@ pub(crate) enum Message<'a> {
         row_dots: DotSet,
     },
     /// The earlier frames describe a table that was fresh at this time on the follower's clock, or later.
-    Pong(Duration),
+    Pong(Duration, #[serde(deserialize_with = "deserialize_extension")] Option<Extension>),
     /// The upstream runs, and the next fetch waits for those of other followers.
     Keepalive,
+    /// The answer to [`Request::VerifyOwners`].
+    VerifiedOwners(Vec<NodeId>),
 }
 
 /// All of an owner's state but its rows.
@@ -113,6 +129,10 @@ pub(crate) struct OwnerFlags {
 }
 
 impl OwnerFlags {
+    /// Those of an owner that the upstream does not list.
+    pub(crate) const ABSENT: Self =
+        Self { visibility: OwnerVisibility::Hidden, is_confirmed: false, is_overdue: false, has_gap: false };
+
     pub(crate) fn load(table: &Writer, owner: OwnerIndex) -> Self {
         Self {
             visibility: table.get_owner_visibility(owner),
@@ -203,6 +223,12 @@ impl<'a> RowUpdate<'a> {
 pub(crate) fn collect_dots(mut dots: Vec<Dot>) -> DotSet {
     dots.sort_unstable();
     DotSet::from_iter(dots)
+}
+
+pub(crate) fn group_known_rows(statuses: impl Iterator<Item = (Dot, RowStatus)>) -> KnownRows {
+    let mut dots_by_status = BTreeMap::<_, Vec<_>>::new();
+    statuses.for_each(|(dot, status)| dots_by_status.entry(status).or_default().push(dot));
+    dots_by_status.into_iter().map(|(status, dots)| (status, collect_dots(dots))).collect()
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

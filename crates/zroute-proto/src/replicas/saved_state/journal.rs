@@ -110,7 +110,7 @@ pub(in crate::replicas) fn estimate_entry_bytes(delete_count: usize) -> usize {
 
 impl ReplicaStore {
     /// Returns whether the table lacks the owner's current rows. It then keeps the journal that describes its outdated ones.
-    pub(super) fn has_overflow(&self, index: OwnerIndex) -> bool {
+    pub(crate) fn has_overflow(&self, index: OwnerIndex) -> bool {
         self.store.overflow.as_ref().is_some_and(|overflow| overflow.owner == index)
     }
 

@@ -1,9 +1,9 @@
 //! The protocol thread's side of the followers: it encodes each change once for all of them, and answers their requests.
 
 mod fan_out;
+mod pings;
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -12,9 +12,10 @@ use zroute_table::{Standing, Writer};
 
 pub(crate) use self::fan_out::{FollowerId, FollowerQueue};
 use self::fan_out::{Item, run_fan_out};
+use self::pings::Pings;
 use super::Driver;
 use crate::follow::wire::{
-    Head, Hello, KnownRows, Message, OwnerFlags, Request, RowStatus, RowUpdate, append_frame, append_value,
+    Extension, Head, Hello, KnownRows, Message, OwnerFlags, Request, RowStatus, RowUpdate, append_frame, append_value,
     collect_dots, encode_frame,
 };
 
@@ -27,6 +28,8 @@ struct OwnerSummary {
     flags: OwnerFlags,
     /// The withdrawal of a masked owner's row is not captured.
     withdrawal_count: usize,
+    /// It changes with the rows of a member that has [`MemberView::has_overflow`], whose stops are not captured either.
+    overflow_hash: Option<u64>,
     /// Followers get no rows of such an owner, since those would claim hosts there.
     is_muted: bool,
 }
@@ -37,6 +40,7 @@ impl OwnerSummary {
         Self {
             flags: OwnerFlags::load(table, member.index),
             withdrawal_count,
+            overflow_hash: member.has_overflow.then(|| member.compute_listing_hash()),
             is_muted: table.are_owner_hosts_muted(member.index),
         }
     }
@@ -50,8 +54,7 @@ pub(super) struct Publisher {
     are_rows_missing: bool,
     /// The encoded rows of each owner that has changed, or `None` if some were not captured.
     changes: BTreeMap<NodeId, Option<Vec<u8>>>,
-    /// The pings that wait for the next step of the state machine, at most one for each follower.
-    pings: Vec<(FollowerId, Duration, OwnedSemaphorePermit)>,
+    pings: Pings,
 }
 
 fn create_head(table: &Writer, member: &MemberView<'_>) -> Head {
@@ -77,7 +80,7 @@ impl Publisher {
             regions: iter_region_names(node).map(str::to_owned).collect(),
             are_rows_missing: node.table().are_rows_missing(),
             changes: BTreeMap::new(),
-            pings: Vec::new(),
+            pings: Pings::default(),
         }
     }
 
@@ -139,6 +142,7 @@ impl Publisher {
             let (head, summary) = (create_head(table, &member), OwnerSummary::new(table, &member));
             let is_continued = self.owners.insert(id, summary).is_some_and(|previous| {
                 [0, previous.withdrawal_count].contains(&summary.withdrawal_count)
+                    && [None, previous.overflow_hash].contains(&summary.overflow_hash)
                     && previous.is_muted == summary.is_muted
             });
             match if summary.is_muted { Some(Vec::new()) } else { rows }.filter(|_| is_continued) {
@@ -165,7 +169,12 @@ fn encode_page(node: &Node, id: NodeId, known_rows: &KnownRows) -> Vec<u8> {
         if rows.len() >= PAGE_BYTES {
             return encode_frame(&Message::Page { owner: id, rows: &rows });
         }
-        let (dot, status) = (Dot::from(&row), get_row_status(&member, Dot::from(&row), row.standing));
+        let dot = Dot::from(&row);
+        let status = if member.has_overflow {
+            RowStatus::new(row.standing, node.table().get_withdrawal(member.index, row.id).is_some())
+        } else {
+            get_row_status(&member, dot, row.standing)
+        };
         if !known_rows.get(&status).is_some_and(|dots| dots.contains(dot)) {
             append_value(&mut rows, &RowUpdate::new_upsert(row, status));
         }
@@ -187,7 +196,8 @@ impl Driver {
         if let Some(Publisher { items, regions, are_rows_missing, .. }) = &self.followers {
             let heads = self.node.iter_members().map(|member| create_head(self.node.table(), &member)).collect();
             let (cluster, regions) = (self.agent.cluster.clone(), regions.clone());
-            let hello = Hello { cluster, are_rows_missing: *are_rows_missing, regions, heads };
+            let extension = Some(self.create_extension());
+            let hello = Hello { cluster, are_rows_missing: *are_rows_missing, regions, heads, extension };
             let _ = items.send(Item::Join(sender, encode_frame(&hello)));
         }
         queue
@@ -199,7 +209,15 @@ impl Driver {
         let Some(publisher) = &mut self.followers else { return };
         match request {
             // The process may have been paused since the state machine last ran.
-            Request::Ping(time) => publisher.pings.push((id, *time, permit)),
+            Request::Ping(time) => publisher.pings.add_ping(id, *time, permit),
+            Request::VerifyOwners { age, owners } => {
+                let is_verified = |id: &NodeId| {
+                    self.node.get_member(*id).is_some_and(|member| self.node.has_stops_of_age(&member, *age))
+                };
+                let frame =
+                    encode_frame(&Message::VerifiedOwners(owners.iter().copied().filter(is_verified).collect()));
+                let _ = publisher.items.send(Item::Answer(id, frame, Some(permit)));
+            }
             Request::Fetch(owner, known_rows) => {
                 let frame = encode_page(&self.node, *owner, known_rows);
                 let _ = publisher.items.send(Item::Answer(id, frame, Some(permit)));
@@ -209,11 +227,21 @@ impl Driver {
 
     /// Answers the pings that have preceded the last step of the state machine, whose changes must have been published.
     pub(super) fn answer_pings(&mut self) {
-        let age = self.get_renewal_age();
-        let Some(Publisher { items, pings, .. }) = &mut self.followers else { return };
-        for (id, time, permit) in pings.drain(..) {
-            let _ = items.send(Item::Answer(id, encode_frame(&Message::Pong(time.saturating_sub(age))), Some(permit)));
+        let Some(publisher) = &mut self.followers else { return };
+        let pongs = publisher.pings.take_pongs(self.advance_time, self.node.get_table_expiry());
+        if pongs.iter().any(|pong| pong.permit.is_none()) {
+            // The mask that has raised the expiry must precede a repeated pong.
+            self.publish_owner_flags();
         }
+        let Some(publisher) = &self.followers else { return };
+        for pong in pongs {
+            let frame = encode_frame(&Message::Pong(pong.time, Some(self.create_extension())));
+            let _ = publisher.items.send(Item::Answer(pong.follower, frame, pong.permit));
+        }
+    }
+
+    fn create_extension(&self) -> Extension {
+        Extension { key_fingerprints: self.key_fingerprints.clone() }
     }
 
     pub(crate) fn send_keepalive(&mut self, id: FollowerId) {

@@ -5,18 +5,23 @@
 
 #[cfg(test)]
 mod tests;
+mod upstream_choice;
+mod verification;
 
 use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use zroute_proto::{DotSet, NodeId};
-use zroute_table::{OwnerVisibility, Reader, STALE_TIMEOUT, Writer};
+use zroute_table::{CapacityError, OwnerVisibility, Reader, STALE_TIMEOUT, Writer};
 
-use super::owner_rows::{OwnerRows, decode_pages};
-use super::wire::{Head, Hello, Message, Request, RowUpdate, validate_name};
+use self::verification::Verification;
+use super::fetched_rows::{FetchedRows, iter_stored_statuses};
+use super::fleet::FleetIdentity;
+use super::owner_rows::OwnerRows;
+use super::wire::{Extension, Head, Hello, Message, OwnerFlags, Request, RowUpdate, group_known_rows, validate_name};
 
 /// A pending owner keeps its routes, and holds back the table's renewal, until its rows have this age.
 const MASK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,8 +34,12 @@ struct Owner {
     rows: OwnerRows,
     /// No change that the rows reflect was made after this time.
     update_time: Duration,
-    /// See [`super::wire::OwnerFlags::is_healthy`].
-    is_healthy: bool,
+    /// Those of the upstream's last head.
+    flags: OwnerFlags,
+    /// See [`verification`].
+    is_verified: bool,
+    /// Why the table has only a part of the last update.
+    space_error: Option<CapacityError>,
 }
 
 struct PendingOwner {
@@ -45,7 +54,7 @@ enum Fetch {
     /// No request is due before `retry_time`, or while `head` is behind the stored rows.
     Waiting { head: Head, retry_time: Duration },
     /// The pages so far, and the time of the first request.
-    Requested(Vec<Vec<u8>>, Duration),
+    Requested(Box<FetchedRows>, Duration),
 }
 
 impl PendingOwner {
@@ -60,28 +69,27 @@ impl PendingOwner {
 
 pub(crate) struct Replica {
     table: Writer,
-    cluster: String,
+    fleet: FleetIdentity,
     owners: HashMap<NodeId, Owner>,
     pending: HashMap<NodeId, PendingOwner>,
     /// Owners that were fetched during a gap. The table cannot list the apps that had lost a route in it.
     unlisted_gaps: HashSet<NodeId>,
     are_upstream_rows_missing: bool,
     renewal_time: Duration,
+    verification: Verification,
+    /// The time of the last pong that came before it had expired, or else the start.
+    fresh_time: Duration,
+    hello_time: Duration,
     requests: Vec<Request>,
     is_published: bool,
     change_count: u64,
-}
-
-/// Marks a table as a follower's, in this format and of this cluster.
-fn format_table_state(cluster: &str) -> Vec<u8> {
-    format!("follower 1 {cluster}").into_bytes()
 }
 
 impl Replica {
     /// Continues in the table that a follower of `cluster` has left at `path`, and otherwise creates one.
     pub(crate) fn open(path: &Path, cluster: &str, now: Duration) -> anyhow::Result<Self> {
         match Writer::reopen(path) {
-            Ok(table) if table.get_table_state() == format_table_state(cluster) => {
+            Ok(table) if FleetIdentity::load(&table, cluster).is_some() => {
                 return Self::new(table, cluster, now);
             }
             Ok(_) => tracing::info!("starting without the previous table, which is an agent's or of another cluster"),
@@ -99,21 +107,26 @@ impl Replica {
             // A table on a disk would turn fresh when the uptime reaches that of its last renewal.
             table.expire_freshness();
         }
-        table.set_table_state(&format_table_state(cluster))?;
+        let fleet = FleetIdentity::load(&table, cluster).unwrap_or_else(|| FleetIdentity::new(cluster));
+        fleet.save(&mut table)?;
         let owners = table.iter_owners().map(|owner| {
             let rows = OwnerRows::load(&table, owner.index)?;
-            Ok((NodeId::from_name(owner.node), Owner { rows, update_time: now, is_healthy: false }))
+            let is_verified = table.get_owner_visibility(owner.index) != OwnerVisibility::Hidden;
+            Ok((NodeId::from_name(owner.node), Owner { update_time: now, is_verified, ..Owner::new(rows) }))
         });
         let owners: HashMap<_, _> = owners.collect::<anyhow::Result<_>>()?;
         Ok(Self {
             is_published: !owners.is_empty(),
             table,
-            cluster: cluster.to_owned(),
+            fleet,
             owners,
             pending: HashMap::new(),
             unlisted_gaps: HashSet::new(),
             are_upstream_rows_missing: false,
             renewal_time: Duration::ZERO,
+            verification: Verification::new(now),
+            fresh_time: now,
+            hello_time: now,
             requests: Vec::new(),
             change_count: 0,
         })
@@ -136,23 +149,11 @@ impl Replica {
         self.change_count
     }
 
-    /// Fails if the upstream is of another fleet.
-    pub(super) fn check_hello(&self, hello: &Hello) -> anyhow::Result<()> {
-        hello.heads.iter().try_for_each(Head::validate)?;
-        validate_name(&hello.cluster)?;
-        ensure!(hello.cluster == self.cluster, "it is in the cluster {:?}, expected {:?}", hello.cluster, self.cluster);
-        let shares_writer =
-            |head: &Head| self.owners.get(&head.get_id()).is_some_and(|owner| owner.rows.shares_writer_with(head));
-        ensure!(
-            hello.heads.iter().any(shares_writer) || !self.owners.values().any(|owner| owner.rows.has_versions()),
-            "it shares no history with this table; to follow another fleet, stop the follower and delete its table"
-        );
-        Ok(())
-    }
-
     /// Begins a connection whose `hello` has passed [`Self::check_hello`].
     pub(super) fn handle_hello(&mut self, now: Duration, hello: Hello) -> anyhow::Result<()> {
         self.requests.clear();
+        self.hello_time = now;
+        self.restart_verification(hello.extension.is_some());
         self.table.set_rows_missing(true);
         self.are_upstream_rows_missing = hello.are_rows_missing;
         self.set_region_order(&hello.regions)?;
@@ -163,6 +164,7 @@ impl Replica {
             self.register_owner(&head)?;
             self.defer_owner(head, now);
         }
+        self.request_verification(now);
         self.request_fetches(now);
         Ok(())
     }
@@ -177,12 +179,14 @@ impl Replica {
             Message::Absent(id) => self.handle_removal(now, id),
             Message::Page { owner, rows } => self.handle_page(owner, rows)?,
             Message::LastPage { head, rows, row_dots } => self.handle_last_page(now, head, rows, &row_dots)?,
-            Message::Pong(time) => self.handle_pong(now, time.min(now))?,
+            Message::Pong(time, extension) => self.handle_pong(now, time.min(now), extension)?,
+            Message::VerifiedOwners(ids) => ids.into_iter().for_each(|id| self.verify_owner(id)),
             Message::Keepalive => {}
         }
         self.table.set_rows_missing(
             self.are_upstream_rows_missing
                 || !self.unlisted_gaps.is_empty()
+                || self.has_unverified_rows()
                 || self.pending.values().any(PendingOwner::may_lack_routes),
         );
         Ok(())
@@ -204,19 +208,18 @@ impl Replica {
     }
 
     /// Adds the owner as pending if it is new.
-    fn register_owner(&mut self, head: &Head) -> anyhow::Result<&mut Owner> {
+    fn register_owner(&mut self, head: &Head) -> anyhow::Result<&Owner> {
         head.validate()?;
         let id = head.get_id();
         if !self.owners.contains_key(&id) {
             let region = self.table.add_region(&head.region)?;
             let index = self.table.add_owner(&head.node, region)?;
             let rows = OwnerRows::load(&self.table, index)?;
-            self.owners.insert(id, Owner { rows, update_time: Duration::ZERO, is_healthy: false });
+            self.owners.insert(id, Owner::new(rows));
             self.set_fetch(id, Fetch::Absent(Duration::ZERO));
         }
-        let owner = self.owners.get_mut(&id).expect("it was inserted above");
-        owner.is_healthy = head.flags.is_healthy();
-        Ok(owner)
+        self.set_upstream_flags(id, head.flags);
+        Ok(&self.owners[&id])
     }
 
     fn set_fetch(&mut self, id: NodeId, fetch: Fetch) {
@@ -233,8 +236,9 @@ impl Replica {
     /// The versions stay for [`STOP_TIMEOUT`], since the upstream may only be late to learn of the owner.
     fn mark_absent(&mut self, now: Duration, id: NodeId) {
         let Some(owner) = self.owners.get_mut(&id) else { return };
-        owner.is_healthy = false;
         owner.rows.restrict_flags(&mut self.table, OwnerVisibility::Hidden, false);
+        owner.space_error = None;
+        self.set_upstream_flags(id, OwnerFlags::ABSENT);
         self.unlisted_gaps.remove(&id);
         self.set_fetch(id, Fetch::Absent(now));
     }
@@ -250,17 +254,17 @@ impl Replica {
 
     fn handle_changes(&mut self, now: Duration, head: Head, rows: Option<&[u8]>) -> anyhow::Result<()> {
         let (id, is_covered) = (head.get_id(), self.register_owner(&head)?.rows.is_covered_by(&head));
-        let retry_time = match (self.pending.get(&id).map(|pending| &pending.fetch), rows) {
+        let retry_time = match (self.pending.get_mut(&id).map(|pending| &mut pending.fetch), rows) {
             (None, Some(rows)) if is_covered => {
                 let updates = RowUpdate::decode_all(rows)?;
                 self.change_count += updates.len() as u64;
                 if !head.flags.has_gap {
                     self.unlisted_gaps.remove(&id);
                 }
-                return self.update_owner(now, &head, |rows, table| Ok(rows.apply_updates(table, &head, &updates)?));
+                return self.update_owner(now, head, |rows, table, head| rows.apply_updates(table, head, &updates));
             }
-            // The answer follows these changes, and includes them.
-            (Some(Fetch::Requested(..)), _) => {
+            (Some(Fetch::Requested(fetched, _)), _) => {
+                fetched.add_changes(head.versions, rows);
                 self.owners[&id].rows.restrict_flags(&mut self.table, head.flags.visibility, head.flags.is_confirmed);
                 return Ok(());
             }
@@ -272,19 +276,30 @@ impl Replica {
         Ok(())
     }
 
+    /// Leaves the owner current, or else pending if `update` lacks space.
     fn update_owner(
         &mut self,
         now: Duration,
-        head: &Head,
-        update: impl FnOnce(&mut OwnerRows, &mut Writer) -> anyhow::Result<()>,
+        mut head: Head,
+        update: impl FnOnce(&mut OwnerRows, &mut Writer, &Head) -> Result<(), CapacityError>,
     ) -> anyhow::Result<()> {
-        let owner = self.owners.get_mut(&head.get_id()).expect("the owner is registered");
+        let id = head.get_id();
+        let owner = self.owners.get_mut(&id).expect("the owner is registered");
         owner.update_time = now;
         let region = self.table.add_region(&head.region)?;
         if self.table.get_owner_region(owner.rows.index) != region {
             self.table.set_owner_region(owner.rows.index, region)?;
         }
-        update(&mut owner.rows, &mut self.table).with_context(|| format!("cannot store the rows of {}", head.node))
+        head.flags = owner.get_shown_flags();
+        owner.space_error = update(&mut owner.rows, &mut self.table, &head).err();
+        if owner.space_error.is_none() {
+            self.pending.remove(&id);
+        } else {
+            let fetch =
+                Fetch::Waiting { head: Head { flags: owner.flags, ..head }, retry_time: now + REFETCH_INTERVAL };
+            self.pending.insert(id, PendingOwner { valid_time: Duration::ZERO, fetch });
+        }
+        Ok(())
     }
 
     fn request_fetches(&mut self, now: Duration) {
@@ -297,28 +312,32 @@ impl Replica {
             && *retry_time <= now
             && (owner.rows.is_covered_by(head) || owner.has_no_stop_beyond(head, now))
         {
-            self.requests.push(Request::Fetch(id, owner.rows.list_known_rows(&self.table, &Default::default())));
-            self.set_fetch(id, Fetch::Requested(Vec::new(), now));
+            let known_rows = group_known_rows(iter_stored_statuses(&self.table, owner.rows.index));
+            self.requests.push(Request::Fetch(id, known_rows));
+            self.set_fetch(id, Fetch::Requested(FetchedRows::new(head.versions.clone()).into(), now));
         }
     }
 
     fn handle_page(&mut self, id: NodeId, rows: &[u8]) -> anyhow::Result<()> {
-        if let Some(PendingOwner { fetch: Fetch::Requested(pages, _), .. }) = self.pending.get_mut(&id) {
-            pages.push(rows.to_vec());
-            let known_rows = self.owners[&id].rows.list_known_rows(&self.table, &decode_pages(pages)?);
-            self.requests.push(Request::Fetch(id, known_rows));
+        if let Some(PendingOwner { fetch: Fetch::Requested(fetched, _), .. }) = self.pending.get_mut(&id) {
+            self.requests.push(Request::Fetch(id, fetched.add_page(&self.table, self.owners[&id].rows.index, rows)?));
         }
         Ok(())
     }
 
     fn handle_last_page(&mut self, now: Duration, head: Head, rows: &[u8], row_dots: &DotSet) -> anyhow::Result<()> {
         let id = head.get_id();
-        let Some(PendingOwner { fetch: Fetch::Requested(pages, request_time), .. }) = self.pending.get_mut(&id) else {
+        let Some(PendingOwner { fetch: Fetch::Requested(fetched, request_time), .. }) = self.pending.get_mut(&id)
+        else {
             return Ok(());
         };
-        let (mut pages, request_time) = (std::mem::take(pages), *request_time);
-        pages.push(rows.to_vec());
-        let fetched = decode_pages(&pages)?;
+        if let Some(known_rows) = fetched.add_last_page(&self.table, self.owners[&id].rows.index, rows, row_dots)? {
+            self.requests.push(Request::Fetch(id, known_rows));
+            return Ok(());
+        }
+        let (fetched, request_time) =
+            (std::mem::replace(&mut **fetched, FetchedRows::new(DotSet::default())), *request_time);
+        let fetched = fetched.decode_rows(rows)?;
         self.register_owner(&head)?;
         let owner = &self.owners[&id];
         let undoes_nothing = owner.rows.is_covered_by(&head) && !owner.rows.is_any_revived_by(&self.table, &fetched);
@@ -326,14 +345,24 @@ impl Replica {
             self.defer_owner(head, now + REFETCH_INTERVAL);
             return Ok(());
         }
-        self.update_owner(now, &head, |rows, table| Ok(rows.replace_rows(table, &head, fetched, row_dots)?))?;
-        self.pending.remove(&id);
         self.unlisted_gaps.remove(&id);
         self.unlisted_gaps.extend(head.flags.has_gap.then_some(id));
-        Ok(())
+        self.update_owner(now, head, |rows, table, head| rows.replace_rows(table, head, fetched, row_dots))
     }
 
-    fn handle_pong(&mut self, now: Duration, mut valid_time: Duration) -> anyhow::Result<()> {
+    fn handle_pong(
+        &mut self,
+        now: Duration,
+        mut valid_time: Duration,
+        extension: Option<Extension>,
+    ) -> anyhow::Result<()> {
+        if let Some(Extension { key_fingerprints }) = extension {
+            key_fingerprints.iter().try_for_each(|fingerprint| validate_name(fingerprint))?;
+            self.fleet.update_keys(&mut self.table, key_fingerprints);
+        }
+        if now < valid_time + STALE_TIMEOUT {
+            self.fresh_time = self.fresh_time.max(valid_time);
+        }
         let is_expired =
             |pending: &PendingOwner| matches!(pending.fetch, Fetch::Absent(time) if time + STOP_TIMEOUT <= now);
         for (id, _) in self.pending.extract_if(|_, pending| is_expired(pending)) {
@@ -350,7 +379,11 @@ impl Replica {
         // It moves back when the upstream learns that it lacks a stop.
         self.renewal_time = valid_time;
         self.table.renew_freshness_from(self.renewal_time);
-        if !self.is_published && !self.pending.values().any(|pending| matches!(pending.fetch, Fetch::Requested(..))) {
+        self.request_verification(now);
+        if !self.is_published
+            && !self.pending.values().any(|pending| matches!(pending.fetch, Fetch::Requested(..)))
+            && (!self.has_unverified_rows() || self.hello_time + MASK_TIMEOUT <= now)
+        {
             self.table.publish().context("cannot publish the table")?;
             self.is_published = true;
         }
@@ -373,24 +406,20 @@ impl Replica {
         shrinking.advance(now, &mut self.table).saturating_sub(now)
     }
 
-    /// Returns the owners that are masked because the upstream is behind this table.
-    pub(super) fn iter_lagging_owners(&self, now: Duration) -> impl Iterator<Item = &Head> {
-        let masked = self.pending.values().filter(move |pending| pending.valid_time + MASK_TIMEOUT <= now);
-        masked.filter_map(|pending| match &pending.fetch {
-            Fetch::Waiting { head, .. } if pending.may_lack_routes() => Some(head),
-            _ => None,
-        })
-    }
-
-    /// Returns how many healthy owners another upstream must exceed to replace this one, or `None` if this one is adequate.
-    pub(super) fn get_replacement_threshold(&self, now: Duration) -> Option<usize> {
-        let lagging_count = self.iter_lagging_owners(now).filter(|head| head.flags.is_healthy()).count();
-        let healthy_count = self.owners.values().filter(|owner| owner.is_healthy).count().saturating_sub(lagging_count);
-        (lagging_count > 0 || healthy_count <= self.owners.len() / 2).then_some(healthy_count)
+    /// Returns an owner that is masked because its rows do not fit, and the table's error.
+    pub(super) fn find_space_error(&self) -> Option<(&str, &CapacityError)> {
+        let owners = self.pending.keys().map(|id| &self.owners[id]);
+        let errors =
+            owners.filter_map(|owner| Some((self.table.get_owner_name(owner.rows.index), owner.space_error.as_ref()?)));
+        errors.min_by_key(|(node, _)| *node)
     }
 }
 
 impl Owner {
+    fn new(rows: OwnerRows) -> Self {
+        Self { rows, update_time: Duration::ZERO, flags: OwnerFlags::ABSENT, is_verified: false, space_error: None }
+    }
+
     /// Returns whether an upstream that has `head` at `time` has every stop of the rows that the fleet still has.
     fn has_no_stop_beyond(&self, head: &Head, time: Duration) -> bool {
         head.flags.visibility == OwnerVisibility::Routable && self.update_time + STOP_TIMEOUT <= time
