@@ -128,14 +128,17 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Calls `read`, and returns the stamp of `app` that describes its result, unless the table changed meanwhile.
+/// Calls `read`, and returns the stamp of `app` that describes its result, unless the app may have changed meanwhile.
 ///
-/// A stamp from before the read is not enough. An app without instances always has the same one, so the stop of an instance
-/// that started during the read would go unnoticed.
+/// Equal stamps before and after the read prove that only for an app with several instances, whose stamp names a commit.
+/// A smaller app has the same one after another instance has started and stopped, so the whole table must be unchanged.
 fn read_with_stamp<T>(table: &Reader, app: &str, read: impl FnOnce() -> T) -> (T, Option<Stamp>) {
     let (table_stamp, app_stamp) = (table.get_table_stamp(), table.get_app_stamp(app));
+    let is_table_unchanged = || table.get_table_stamp() == table_stamp;
+    let instances = table.lookup(app, 2).or_else(LookupError::into_last_known);
+    let has_unique_stamp = instances.is_ok_and(|instances| instances.len() > 1) && is_table_unchanged();
     let result = read();
-    let is_unchanged = table.get_app_stamp(app) == app_stamp && table.get_table_stamp() == table_stamp;
+    let is_unchanged = table.get_app_stamp(app) == app_stamp && (has_unique_stamp || is_table_unchanged());
     (result, is_unchanged.then_some(app_stamp))
 }
 
@@ -153,6 +156,22 @@ mod tests {
         };
         assert_eq!(read_with_stamp(&table.reader, "shop", start_and_stop).1, None);
         assert_eq!(read_with_stamp(&table.reader, "shop", || ()).1, Some(table.reader.get_app_stamp("shop")));
+    }
+
+    /// K1125.
+    #[test]
+    fn a_read_of_several_instances_loses_its_stamp_only_by_a_change_of_their_app() {
+        let table = TestTable::create();
+        let start_and_stop = |app| {
+            table.start_instance("nrt-1", "c", app, "10.0.0.3:80");
+            table.stop_instance("nrt-1", "c", app);
+        };
+        table.start_instance("nrt-1", "a", "shop", "10.0.0.1:80");
+        assert_eq!(read_with_stamp(&table.reader, "shop", || start_and_stop("shop")).1, None);
+        table.start_instance("nrt-1", "b", "shop", "10.0.0.2:80");
+        assert_eq!(read_with_stamp(&table.reader, "shop", || start_and_stop("shop")).1, None);
+        let stamp = read_with_stamp(&table.reader, "shop", || start_and_stop("blog")).1;
+        assert_eq!(stamp, Some(table.reader.get_app_stamp("shop")));
     }
 
     #[test]

@@ -8,7 +8,7 @@ Got: a commit publishes one app after another, so for a moment both versions are
 --control changes the rows' addresses instead of their apps.
 """
 
-# case: open K1026
+# case: fixed K1026
 
 import os
 import signal

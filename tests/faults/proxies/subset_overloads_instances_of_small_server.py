@@ -11,7 +11,7 @@ crates/zroute-dns/src/zone.rs:237 sends the weights unchanged.
 --control gives each server 210 instances, and observes 20 of one.
 """
 
-# case: open K1128
+# case: fixed K1128
 
 import time
 

@@ -12,7 +12,7 @@ during the read, so an app whose read outlasts the interval between two commits 
 The Python interpreter needs grpcio.
 """
 
-# case: open K1125
+# case: fixed K1125
 
 import contextlib
 import http.client

@@ -1,4 +1,4 @@
-//! Listing an app's instances: region by region, and within a region one from each node in turn.
+//! Listing an app's instances: region by region, and within a region first one from each node.
 
 use std::ops::Range;
 
@@ -39,7 +39,8 @@ pub enum Order {
     #[default]
     Random,
     /// Repeats while the app's routes are unchanged, and a limited answer keeps most of its instances when others come
-    /// and go. It differs between agents, and between starts of one agent.
+    /// and go. It differs between agents, and between starts of one agent. After their first instances, nodes appear in
+    /// proportion to their instances.
     Stable,
 }
 
@@ -65,6 +66,8 @@ impl Default for Query<'_> {
 struct Group {
     owner: u16,
     row_count: usize,
+    /// How many of them the answer may include.
+    taken_count: usize,
     /// The subtree of the rows and its level, until they have been copied to [`Scratch::entries`].
     subtree: Option<(Subtree, usize)>,
     /// The index of the first row in [`Scratch::entries`].
@@ -77,6 +80,8 @@ struct Group {
 pub(super) struct Scratch {
     groups: Vec<Group>,
     entries: Vec<Entry>,
+    /// The sort key, the group and the index within it of each row of a proportional order.
+    ranks: Vec<(u64, u32, u32)>,
 }
 
 pub(super) fn fill_buffer(
@@ -168,26 +173,48 @@ impl RegionLookup<'_> {
         }
         self.snapshot.load_region_name(region.region, &mut answer.regions.push_mut((Label::EMPTY, region.rank)).0)?;
         let quota = self.compute_quota();
+        // A stable subset gets all of a proxy's requests, so equal quotas would overload the instances of a small node.
+        let row_counts = || self.scratch.groups.iter().map(|group| group.row_count);
+        let is_proportional = self.order == Order::Stable && quota > 1 && row_counts().min() != row_counts().max();
+        let total_row_count = is_proportional.then(|| row_counts().sum::<usize>().max(1));
         for index in 0..self.scratch.groups.len() {
             let mut group = self.scratch.groups[index];
+            let get_share = |total: usize| (self.limit.min(total) * group.row_count).div_ceil(total);
+            group.taken_count = total_row_count.map_or(group.row_count.min(quota), get_share);
             if let Some((subtree, level)) = group.subtree.take() {
                 group.start = self.scratch.entries.len();
-                self.collect_entries(subtree, level, group.start + group.row_count.min(quota))?;
-                group.row_count = self.scratch.entries.len() - group.start;
+                self.collect_entries(subtree, level, group.start + group.taken_count)?;
+                group.taken_count = self.scratch.entries.len() - group.start;
             }
             group.answer_owner = answer.owners.len();
             let owner = AnswerOwner { name: Label::EMPTY, owner: group.owner, region: answer.regions.len() - 1 };
             self.snapshot.load_node_name(group.owner, &mut answer.owners.push_mut(owner).name)?;
             self.scratch.groups[index] = group;
         }
-        let Scratch { groups, entries } = self.scratch;
+        let Scratch { groups, entries, ranks } = self.scratch;
         let end = answer.items.len().saturating_add(self.limit);
-        for round in 0..quota {
-            groups.retain(|group| group.row_count > round);
-            if groups.is_empty() {
-                break;
+        let create_item = |group: &Group, index: usize| Item::new(entries[group.start + index], group.answer_owner);
+        if is_proportional {
+            // Adams's method of apportionment: the rows are ordered by their index as a fraction of their owner's rows.
+            ranks.clear();
+            for (group_index, group) in groups.iter().enumerate() {
+                let get_fraction = |index: usize| ((index as u64) << u32::BITS) / group.row_count as u64;
+                ranks.extend(
+                    (0..group.taken_count).map(|index| (get_fraction(index), group_index as u32, index as u32)),
+                );
             }
-            answer.items.extend(groups.iter().map(|group| Item::new(entries[group.start + round], group.answer_owner)));
+            ranks.sort_unstable();
+            answer
+                .items
+                .extend(ranks.iter().map(|&(_, group, index)| create_item(&groups[group as usize], index as usize)));
+        } else {
+            for round in 0..quota {
+                groups.retain(|group| group.taken_count > round);
+                if groups.is_empty() {
+                    break;
+                }
+                answer.items.extend(groups.iter().map(|group| create_item(group, round)));
+            }
         }
         answer.items.truncate(end);
         Ok(())
@@ -233,7 +260,8 @@ impl RegionLookup<'_> {
 
     /// Finds routable owners until there are `limit` of them.
     fn collect_groups(&mut self, subtree: Subtree, level: usize) -> ReadResult<()> {
-        let group = Group { owner: subtree.owner, row_count: 0, subtree: None, start: 0, answer_owner: 0 };
+        let group =
+            Group { owner: subtree.owner, row_count: 0, taken_count: 0, subtree: None, start: 0, answer_owner: 0 };
         if subtree.owner != MIXED_OWNERS {
             if self.snapshot.is_routable_in(subtree.owner, self.region) {
                 subtree.prefetch(self.snapshot.words);

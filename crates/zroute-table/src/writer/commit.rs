@@ -53,7 +53,8 @@ impl Writer {
         self.rows.added_records.len() + self.rows.replaced_records.len()
     }
 
-    /// Makes the changes since the last commit visible to readers. Those to one app become visible together.
+    /// Makes the changes since the last commit visible to readers. Those to one app become visible together,
+    /// and a row leaves its previous app before it enters another, unless such moves form a cycle.
     /// After a kill, [`Self::reopen`] finds all of them or none.
     ///
     /// If removals that were not reserved leave no space for that, each of them becomes visible by itself, after the
@@ -63,6 +64,7 @@ impl Writer {
         self.rows.version_orders.add_records(&self.heap, &self.rows.added_records);
         self.persist_changes();
         let mut toggles = std::mem::take(&mut self.rows.toggles);
+        let app_moves = std::mem::take(&mut self.rows.app_moves);
         self.rows.pending_insertion_count = 0;
         self.rows.app_runs.finish_commit();
         toggles
@@ -81,7 +83,7 @@ impl Writer {
             let has_insertion = toggles.iter().any(|toggle| !toggle.is_removal);
             self.change_answers(|writer| {
                 writer.grow_directory(&toggles);
-                writer.apply_toggles(&mut toggles);
+                writer.apply_toggles_in_move_order(&mut toggles, &app_moves);
                 separate_removals.iter().for_each(|toggle| writer.remove_in_place(toggle));
                 if !writer.rows.host_changes.is_empty() {
                     let hosts =

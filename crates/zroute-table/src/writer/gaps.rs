@@ -174,6 +174,9 @@ impl Writer {
         if self.gaps.owners.is_empty() {
             return;
         }
+        let claims = self.rows.host_changes.iter().filter(|change| change.delta > 0 && change.kind.is_some());
+        let claiming_owners = claims.map(|change| get_record_owner(&self.heap, change.offset as usize));
+        self.hosts.claiming_gap_owners.extend(claiming_owners.filter(|owner| self.gaps.owners.contains(owner)));
         // A bulk write mostly rewrites rows of one app, and no row of a listed app has to be read.
         let lacks_entry = |toggle: &Toggle| {
             self.gaps.lacks_entry(toggle.kind.convert_hash(toggle.app_hash), toggle.entry.get_owner())

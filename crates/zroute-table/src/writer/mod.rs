@@ -1,5 +1,6 @@
 //! The table's one writer, which is also the agent's row store.
 
+mod app_moves;
 mod app_rows;
 mod bit_set;
 mod block_cache;

@@ -295,6 +295,58 @@ fn row_that_drops_a_host_keeps_its_other_hosts_without_space_for_the_index() {
     assert_eq!(["shop.test", "old.example"].map(|host| describe_answer(&reader, host)), ["shop", "stale (unknown)"]);
 }
 
+/// K1223.
+#[test]
+fn row_that_gains_a_host_keeps_its_other_hosts_without_space_for_the_index() {
+    let cases =
+        [(1000, &["a.test", "b.test", "c.test"][..]), (1000, &["b.test"]), (1000, &[]), (2100, &["a.test", "c.test"])];
+    for (row_count, final_hosts) in cases {
+        let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+        write_hosts(&mut writer, owners[0], "a", "shop", &["a.test"]);
+        write_hosts(&mut writer, owners[0], "b", "landing", &["*.test"]);
+        writer.commit();
+        write_hosts(&mut writer, owners[0], "a", "shop", &["a.test", "b.test"]);
+        write_domain_rows(&mut writer, owners[0], "web", row_count);
+        writer.set_capacity_limit(Some(2 << 20));
+        writer.commit();
+        assert_eq!(describe_answer(&reader, "b.test"), "stale landing");
+        while writer.run_maintenance() {}
+        assert_eq!(describe_answer(&reader, "a.test"), "shop");
+        write_hosts(&mut writer, owners[0], "a", "shop", final_hosts);
+        writer.commit();
+        writer.set_capacity_limit(None);
+        while writer.run_maintenance() {}
+        for host in ["a.test", "b.test", "c.test"] {
+            let expected = if final_hosts.contains(&host) { "shop" } else { "landing" };
+            assert_eq!(describe_answer(&reader, host), expected, "{host} after {final_hosts:?}");
+        }
+        writer.delete_row(owners[0], "a");
+        writer.commit();
+        assert_eq!(["a.test", "b.test", "c.test"].map(|host| describe_answer(&reader, host)), ["landing"; 3]);
+    }
+}
+
+/// K1160.
+#[test]
+fn conflict_that_begins_in_a_gap_is_stale_until_the_gap_closes() {
+    for is_moved in [true, false] {
+        let (mut writer, reader, owners) = create_anonymous_table(1, 1);
+        write_hosts(&mut writer, owners[0], "a", "shop", &["moved.test"]);
+        writer.commit();
+        writer.set_owner_gap(owners[0], true);
+        write_hosts(&mut writer, owners[0], "b", "blog", &["moved.test"]);
+        writer.commit();
+        assert!(reader.resolve_host("moved.test").is_err());
+        writer.set_owner_gap(owners[0], false);
+        if is_moved {
+            writer.delete_row(owners[0], "a");
+        }
+        writer.commit();
+        writer.release_closed_gaps();
+        assert_eq!(describe_answer(&reader, "moved.test"), if is_moved { "blog" } else { "(conflict)" });
+    }
+}
+
 /// K1021.
 #[test]
 fn host_that_loses_its_row_in_a_gap_keeps_its_app_as_a_stale_answer() {

@@ -74,6 +74,21 @@ fn random_order_starts_at_every_instance() {
     }
 }
 
+/// K1128.
+#[test]
+fn stable_subset_has_each_owner_in_proportion_to_its_instances() {
+    let (mut writer, reader, owners) = create_anonymous_table(2, 1);
+    let owner_cycle = Vec::from_iter((0..20).map(|index| owners[usize::from(index > 0)]));
+    add_instances(&mut writer, &owner_cycle, 400);
+    for (limit, prefix_length, expected_count) in [(2, 2, 1), (80, 80, 4), (400, 80, 4), (400, 400, 20)] {
+        let mut buffer = InstanceBuffer::default();
+        reader.lookup_into("web", Query { limit, order: Order::Stable, ..Query::default() }, &mut buffer).unwrap();
+        let ids = Vec::from_iter(buffer.iter().map(|instance| instance.id.to_owned()));
+        let is_of_small_owner = |id: &&String| id.parse::<usize>().unwrap() % 20 == 0;
+        assert_eq!(ids[..prefix_length].iter().filter(is_of_small_owner).count(), expected_count, "limit {limit}");
+    }
+}
+
 #[test]
 fn stable_subset_rarely_changes_when_other_instances_leave() {
     for owner_count in [1, 200] {

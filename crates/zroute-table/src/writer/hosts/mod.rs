@@ -94,6 +94,10 @@ pub(super) struct Hosts {
     retained_byte_count: usize,
     /// The owners with a gap of which some claim is not retained, after a restart or above [`MAX_RETAINED_BYTES`].
     unretained_owners: BTreeSet<u16>,
+    /// The owners that have added a claim during their gap. A missing change may remove another app's claim on that host.
+    pub(super) claiming_gap_owners: BTreeSet<u16>,
+    /// Those of them during whose gap a conflict has begun.
+    uncertain_owners: BTreeSet<u16>,
 }
 
 impl Hosts {
@@ -122,15 +126,17 @@ impl Hosts {
 
     /// Queues the removal of the retained claims of all but `gap_owners`. Returns their hosts, or `None` if nothing changes.
     pub(super) fn release_claims(&mut self, gap_owners: &BTreeSet<u16>) -> Option<Vec<AppHosts>> {
-        let unretained_count = self.unretained_owners.len();
-        self.unretained_owners.retain(|owner| gap_owners.contains(owner));
+        let was_incomplete = self.is_incomplete();
+        for owners in [&mut self.unretained_owners, &mut self.claiming_gap_owners, &mut self.uncertain_owners] {
+            owners.retain(|owner| gap_owners.contains(owner));
+        }
         let released = self.retained_claims.extract_if(.., |owner, _| !gap_owners.contains(owner));
         let released = Vec::from_iter(released.flat_map(|(_, claims)| claims));
         for hosts in &released {
             self.retained_byte_count -= hosts.count_bytes();
             self.backlog.add_change(hosts.clone(), ClaimKind::ALL.map(|kind| -i32::from(kind == ClaimKind::Retained)));
         }
-        (!released.is_empty() || self.unretained_owners.len() < unretained_count).then_some(released)
+        (!released.is_empty() || was_incomplete != self.is_incomplete()).then_some(released)
     }
 
     /// Applies the queued changes of `selected` together, unless they are too many.
@@ -140,11 +146,16 @@ impl Hosts {
     }
 
     /// Returns the next changes that maintenance can apply.
-    fn select_next_changes(&self, heap: &mut Heap) -> Vec<AppHosts> {
+    fn select_next_changes(&mut self, heap: &mut Heap) -> Vec<AppHosts> {
         let list_additions = |host_count| list_first_changes(&self.backlog.additions, host_count);
         let mut has_space = |hosts: &[AppHosts]| self.reserve_entries(heap, hosts.iter(), Allowance::UNRESERVED);
         let first_addition = list_additions(1);
         if first_addition.is_empty() || !has_space(&first_addition) {
+            // The hosts that need no entry precede the removal of their rows' previous lists.
+            let untried = self.backlog.list_untried_additions(MAINTENANCE_BATCH_HOSTS);
+            if !untried.is_empty() {
+                return untried;
+            }
             return list_first_changes(&self.backlog.removals, MAINTENANCE_BATCH_HOSTS);
         }
         let mut additions = list_additions(MAINTENANCE_BATCH_HOSTS);
@@ -172,21 +183,40 @@ impl Hosts {
 
     /// Returns whether the addition of `hosts` allocates an entry. One of the same app, or a conflict, changes in place.
     fn needs_new_entry(&self, heap: &Heap, hosts: &AppHosts) -> bool {
-        hosts.iter_keys().any(|key| {
-            let answer = self.entries.find_entry(heap, key).map(|entry| load_answer(heap, entry));
-            answer.is_none_or(|answer| matches!(answer, Answer::App(app) if app.as_str() != hosts.get_app()))
-        })
+        hosts.iter_keys().any(|key| self.is_new_entry(heap, key, hosts.get_app()))
+    }
+
+    fn is_new_entry(&self, heap: &Heap, key: &[u8], app: &str) -> bool {
+        let answer = self.entries.find_entry(heap, key).map(|entry| load_answer(heap, entry));
+        answer.is_none_or(|answer| matches!(answer, Answer::App(other) if other.as_str() != app))
+    }
+
+    /// Returns the additions of `batch` that need an entry to the backlog. The other hosts of their lists stay.
+    fn defer_new_entries(&mut self, heap: &Heap, batch: &mut Batch) {
+        let additions =
+            batch.extract_if(.., |(hosts, deltas)| is_addition(*deltas) && self.needs_new_entry(heap, hosts));
+        for (hosts, deltas) in Vec::from_iter(additions) {
+            if hosts.iter_keys().all(|key| self.is_new_entry(heap, key, hosts.get_app())) {
+                self.backlog.add_change(hosts, deltas);
+                continue;
+            }
+            for host in hosts.split_hosts() {
+                if self.needs_new_entry(heap, &host) {
+                    self.backlog.add_split_host(host, deltas);
+                } else {
+                    batch.push((host, deltas));
+                }
+            }
+        }
     }
 
     /// Applies `batch`, so that each host changes once. Without space, the additions that need it return to the backlog.
     fn apply_batch(&mut self, heap: &mut Heap, mut batch: Batch, allowance: Allowance) {
         let additions = batch.iter().filter(|(_, deltas)| is_addition(*deltas)).map(|(hosts, _)| hosts);
         if !self.reserve_entries(heap, additions, allowance) {
-            let additions = Vec::from_iter(
-                batch.extract_if(.., |(hosts, deltas)| is_addition(*deltas) && self.needs_new_entry(heap, hosts)),
-            );
-            additions.into_iter().for_each(|(hosts, deltas)| self.backlog.add_change(hosts, deltas));
+            self.defer_new_entries(heap, &mut batch);
         }
+        self.backlog.cancel_split_hosts(&mut batch);
         if self.is_incomplete() {
             publish_incompleteness(heap, true);
         }
@@ -210,8 +240,9 @@ impl Hosts {
             }
             if !app_changes.is_empty() {
                 self.entries.update_host(heap, same_host[0].key, &app_changes, |heap| {
-                    if !self.backlog.removals.is_empty() {
-                        self.has_interim_conflict = true;
+                    self.has_interim_conflict |= !self.backlog.removals.is_empty();
+                    self.uncertain_owners.extend(&self.claiming_gap_owners);
+                    if self.has_interim_conflict || !self.uncertain_owners.is_empty() {
                         publish_incompleteness(heap, true);
                     }
                 });
@@ -222,7 +253,10 @@ impl Hosts {
     }
 
     fn is_incomplete(&self) -> bool {
-        !self.backlog.additions.is_empty() || self.has_interim_conflict || !self.unretained_owners.is_empty()
+        !self.backlog.additions.is_empty()
+            || self.has_interim_conflict
+            || !self.unretained_owners.is_empty()
+            || !self.uncertain_owners.is_empty()
     }
 
     /// Makes room for all new hosts at once, since they are inserted in the order of their hashes.

@@ -76,6 +76,8 @@ pub(super) struct RowStore {
     pub(super) row_count: usize,
     /// The uncommitted changes to the tries.
     pub(super) toggles: Vec<Toggle>,
+    /// The hashes of the previous and the new app of each row that an uncommitted change has moved.
+    pub(super) app_moves: Vec<(u32, u32)>,
     /// The number of insertions among `toggles`.
     pub(super) pending_insertion_count: usize,
     /// The offsets of the records that were written since the last commit.
@@ -261,6 +263,11 @@ impl RowStore {
                 RecordHeader(heap.memory.load(offset)).get_template().inspect(|&index| self.templates.retain(index))
             }
             None => {
+                if let Some(previous_app) = self.get_offset(slot).map(|offset| get_app(heap, offset))
+                    && previous_app != row.app.as_bytes()
+                {
+                    self.app_moves.push((crate::layout::hash_label(previous_app, self.seed), app_hash));
+                }
                 self.templates.reserve_rows(self.row_count);
                 self.templates.acquire(heap, row, app_hash, id_hash.wrapping_add(owner.0.into()))
             }
