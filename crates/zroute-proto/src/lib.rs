@@ -78,7 +78,7 @@ pub use range_set::RangeSet;
 pub use rejection::{InputError, RejectionReason};
 pub use replicas::{UnroutableReason, can_resume_table, hide_table_of_earlier_boot, migrate_saved_state};
 pub use topology::RecordInterner;
-pub use writer::{CheckTask, CheckUpdate, HealthAges};
+pub use writer::{CheckTask, CheckUpdate, HealthAges, PassedChecks};
 
 pub use storage::Usage;
 pub use stored_member::{PurgedName, StoredMember};

@@ -10,7 +10,7 @@ Cause: crates/zroute/src/cli/apply.rs:93 compares the re-encoded entries with th
 "weight", 27 bytes for each entry.
 """
 
-# case: open K1143
+# case: fixed K1143
 
 import json
 

@@ -8,7 +8,7 @@ Got: it names only the state, as it does for an app that is sleeping normally.
 --control writes the row as `running` before the reboot.
 """
 
-# case: open K1077
+# case: fixed K1077
 
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from inspection import run_checked

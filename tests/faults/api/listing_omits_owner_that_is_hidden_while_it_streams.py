@@ -7,7 +7,7 @@ Expected: the listing has that owner's row, names the owner, or breaks.
 --control omits the mute.
 """
 
-# case: open U3
+# case: fixed U3
 
 import http.client
 import json

@@ -8,7 +8,7 @@ Got: the revert deletes v2 while v1 is unhealthy until its first check, so all s
 --control uses rows without checks.
 """
 
-# case: open K1034
+# case: fixed K1034
 
 import time
 from concurrent.futures import ThreadPoolExecutor

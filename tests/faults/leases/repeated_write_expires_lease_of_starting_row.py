@@ -10,7 +10,7 @@ lease for an expired one, and `renew_lease` (writer/lease_clock.rs) renews only 
 --control writes the row as `running`.
 """
 
-# case: open K1103
+# case: fixed K1103
 
 import json
 import time

@@ -11,7 +11,7 @@ Cause: crates/zroute-proto/src/identity/history.rs:618 reads the drain of an ear
 written, whether or not that write followed it. K1054 has the same missing dot.
 """
 
-# case: open K1152
+# case: fixed K1152
 
 import os
 import signal

@@ -8,7 +8,7 @@ Expected: once `zroute wait` exits with 0 on the drained server, no peer routes 
 Got: peers give fresh routes to its instance for seconds after that.
 """
 
-# case: open K1054
+# case: fixed K1054
 
 import os
 import signal

@@ -8,7 +8,7 @@ Expected: `since_seconds=6` lists no change.
 Got: it lists both changes, with the time of the upgrade.
 """
 
-# case: open K1056
+# case: fixed K1056
 
 import json
 import os

@@ -8,7 +8,7 @@ Expected: `check_passes` stays false, and the instance is never routed.
 Got: it is true at once, and the instance is a fresh route on every server until two attempts have timed out.
 """
 
-# case: open K1055
+# case: fixed K1055
 
 import os
 import signal

@@ -1,9 +1,9 @@
 //! A row's lease and check, and what its owner last concluded from them.
 
 use serde::{Deserialize, Serialize};
-use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES};
+use zroute_table::{HealthVerdict, MAX_HEALTH_BYTES, State};
 
-use super::change::InvalidChange;
+use super::change::{Content, InvalidChange};
 use crate::encoding::encode_into;
 use crate::identity::dots::{Dot, WriterId};
 
@@ -75,6 +75,14 @@ pub struct Health<'a> {
 }
 
 impl<'a> Health<'a> {
+    /// Decodes the health of a stored row. Release 0.3.0 did not check `starting` rows, so such a row of its is pending.
+    pub fn decode_stored(dot: Dot, content: &Content<'a>) -> Self {
+        let health = Self::decode(content.health);
+        let is_unchecked =
+            dot.writer == WriterId::LEGACY && content.state == State::Starting as u8 && health.check.is_some();
+        Self { failure: health.failure.or(is_unchecked.then_some(CheckFailure::Pending)), ..health }
+    }
+
     /// Decodes the bytes of a validated row.
     pub fn decode(encoded: &'a [u8]) -> Self {
         let Some((health, rest)) = encoded.get(1..).and_then(|fields| postcard::take_from_bytes(fields).ok()) else {

@@ -8,6 +8,7 @@ use crate::data::change_history::ChangeRecorder;
 use crate::data::replica::Replica;
 use crate::data::store::Store;
 use crate::encoding::HashSet;
+use crate::identity::dots::WriterId;
 
 /// The last changes of a node's own rows.
 #[derive(Debug)]
@@ -26,6 +27,8 @@ pub(crate) fn derive_records(
     min_version: u64,
     (mut store, recorder): (Store, ChangeRecorder),
 ) -> Option<DerivedRecords> {
+    // The transactions of 0.3.0 have no time, so the history starts after them.
+    let min_version = min_version.max(current.get_seen().get_writer_end(WriterId::LEGACY).saturating_sub(1));
     let mut changed_ids = HashSet::<Box<str>>::default();
     let summary = read_log(source, &mut |origin, dot, change| {
         if matches!(origin, Origin::Transaction(_)) && dot.version > min_version {

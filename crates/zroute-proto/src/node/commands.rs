@@ -81,6 +81,11 @@ impl Node {
         self.with_writer(|writer, cx| writer.renew_leases(cx, changes, token));
     }
 
+    /// Until `checks` is dropped, a write that would leave one of its rows waiting for the first check stores a pass.
+    pub fn add_passed_checks(&mut self, checks: std::sync::Weak<crate::PassedChecks>) {
+        self.writer.add_passed_checks(checks);
+    }
+
     /// Announces a write whose rows are still unknown. No lease that is running now ends until `token` is dropped.
     pub fn expect_write(&mut self, now: Time, token: std::sync::Weak<()>) {
         self.observe_time(now);

@@ -142,6 +142,11 @@ impl MemberView<'_> {
         self.replica.history.get_lineage().is_forked()
     }
 
+    /// Returns whether only a release before 0.4.0 has drained the member. Its agent soon repeats that as a write.
+    pub fn has_only_legacy_drain(&self) -> bool {
+        self.replica.history.has_only_legacy_drain()
+    }
+
     /// Returns whether the member has ever muted or unmuted `node`.
     pub fn has_mute_entry(&self, node: &str) -> bool {
         self.replica.history.has_mute_entry(node)

@@ -10,6 +10,7 @@ mod identity;
 mod inherited_rows;
 mod lease_clock;
 mod lease_times;
+mod legacy_drain;
 mod monitor;
 mod pending;
 mod plan;
@@ -44,6 +45,7 @@ use self::repeats::MemberLoss;
 use self::restores::Continuity;
 use self::route_removal::{CountedRemoval, RouteRemovals};
 use self::stall::StallState;
+pub use self::verdicts::PassedChecks;
 use self::verdicts::VerdictState;
 use crate::data::label::NodeId;
 use crate::data::page::PageRequest;
@@ -153,6 +155,8 @@ pub(crate) struct LocalWriter {
     continuity: Continuity,
     verdicts: VerdictState,
     renewals: RenewalState,
+    /// The earliest time of the next attempt in [`legacy_drain`].
+    next_legacy_drain_time: crate::Time,
 }
 
 impl Write {

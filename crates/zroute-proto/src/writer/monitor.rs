@@ -48,7 +48,12 @@ pub struct CheckTask {
 impl CheckTask {
     /// Returns the timeout of one attempt. An attempt and its confirmation fit in one interval.
     pub fn get_timeout(&self) -> Duration {
-        (self.interval / 2).min(MAX_CHECK_TIMEOUT)
+        Self::compute_timeout(self.interval)
+    }
+
+    /// Like [`Self::get_timeout`], for a check with this `interval`.
+    pub fn compute_timeout(interval: Duration) -> Duration {
+        (interval / 2).min(MAX_CHECK_TIMEOUT)
     }
 }
 
@@ -110,17 +115,17 @@ pub(super) fn is_active(content: &Content<'_>) -> bool {
         || (content.state == State::Starting as u8 && Health::decode(content.health).check.is_some())
 }
 
-/// Returns whether the check result of the active row `old` applies to the active row `new` that replaces it.
+/// Returns whether the check result `old_failure` of the active row `old` applies to the active row `new` that replaces it.
 ///
 /// A promotion from `starting` keeps only a pass of the same check. A failure would stay until the next interval.
-pub(super) fn keeps_check_result(old: &Content<'_>, new: &Content<'_>) -> bool {
+pub(super) fn keeps_check_result(old: &Content<'_>, old_failure: Option<CheckFailure>, new: &Content<'_>) -> bool {
     let [old_path, new_path] = [old, new].map(|row| Health::decode(row.health).check.map(|check| check.http_path));
     let is_same_instance = (old.app, old.address) == (new.app, new.address);
     match [old, new].map(|row| row.state == State::Running as u8) {
         [true, true] => is_same_instance,
         [true, false] => false,
         [false, false] => is_same_instance && old_path == new_path,
-        [false, true] => is_same_instance && old_path == new_path && Health::decode(old.health).failure.is_none(),
+        [false, true] => is_same_instance && old_path == new_path && old_failure.is_none(),
     }
 }
 
@@ -198,18 +203,24 @@ impl HealthMonitor {
         row.ttl_seconds
     }
 
-    /// Returns whether `content` is of a stored instance without a running lease, and its own lease has ended too.
+    /// Returns whether `content` is of a stored running instance without a running lease, and its own lease has ended too.
     pub(super) fn is_still_expired(&self, id: &str, content: &Content<'_>) -> bool {
         let row =
             self.rows.get(id).filter(|row| row.ttl_seconds.is_none() && row.instance_hash == hash_instance(content));
-        row.zip(Health::decode(content.health).ttl_seconds)
+        row.zip(Health::decode(content.health).ttl_seconds.filter(|_| content.state == State::Running as u8))
             .is_some_and(|(row, seconds)| row.renewed_at + Duration::from_secs(seconds.into()) <= self.expiry_time)
     }
 
     /// Adopts the stored `content` of an active row. The lease of an instance that is new here starts now, unless an
     /// earlier process has saved its time. `lease_version` is that of the last write of a row with a running lease.
-    pub(super) fn track_row(&mut self, now: Time, id: &str, content: &Content<'_>, lease_version: Option<u64>) {
-        let (stored, instance_hash) = (Health::decode(content.health), hash_instance(content));
+    pub(super) fn track_row(
+        &mut self,
+        now: Time,
+        id: &str,
+        (content, stored): (&Content<'_>, Health<'_>),
+        lease_version: Option<u64>,
+    ) {
+        let instance_hash = hash_instance(content);
         let (key, mut row) = self.take_row(id).unwrap_or_else(|| (id.into(), MonitoredRow::default()));
         let is_new_instance = std::mem::replace(&mut row.instance_hash, instance_hash) != instance_hash;
         let assigned = lease_version.map(|version| self.lease_times.assign_slot(row.slot.take(), version));
@@ -398,7 +409,7 @@ mod tests {
     }
 
     fn track_row(monitor: &mut HealthMonitor, address: SocketAddr, stored: &Health<'_>) {
-        monitor.track_row(millis(0), "a", &create_content(address, &stored.encode()), None);
+        monitor.track_row(millis(0), "a", (&create_content(address, &stored.encode()), *stored), None);
     }
 
     fn take_generation(monitor: &mut HealthMonitor) -> u64 {

@@ -131,6 +131,7 @@ impl LocalWriter {
             && self.queue.front().is_some_and(|queued| matches!(queued.write, Write::Replace(_)));
         // A verdict would void a partial plan.
         if self.plan.is_none() && !is_replacement_next {
+            self.repeat_legacy_drain(cx);
             self.plan_verdicts(cx);
             if self.verdicts.is_awaiting_commit {
                 return;

@@ -4,6 +4,8 @@
 //! client's write nor depends on one that may fail.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Weak;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
@@ -58,9 +60,29 @@ pub(super) struct VerdictState {
     pub blocked_since: Option<Time>,
     /// Since when more verdicts have been due than one slice holds.
     backlog_since: Option<Time>,
+    passed_checks: Vec<Weak<PassedChecks>>,
+}
+
+/// Rows whose checks the driver has run before their write. See [`crate::Node::add_passed_checks`].
+#[derive(Debug, Default)]
+pub struct PassedChecks(BTreeMap<Box<str>, (SocketAddr, Option<Box<str>>)>);
+
+impl PassedChecks {
+    /// Records that the check of `address` and `http_path` has passed for the row `id`.
+    pub fn insert(&mut self, id: &str, address: SocketAddr, http_path: Option<&str>) {
+        self.0.insert(id.into(), (address, http_path.map(Into::into)));
+    }
 }
 
 impl VerdictState {
+    fn has_passed_check(&self, id: &str, content: &Content<'_>) -> bool {
+        self.passed_checks.iter().filter_map(Weak::upgrade).any(|checks| {
+            checks.0.get(id).zip(Health::decode(content.health).check).is_some_and(|((address, http_path), check)| {
+                (*address, http_path.as_deref()) == (content.address, check.http_path)
+            })
+        })
+    }
+
     /// Returns whether no row has a lease or a check, or may have one that the monitor has yet to read.
     pub(super) fn is_empty(&self) -> bool {
         self.monitor.is_empty() && self.untracked.is_empty() && self.deferred.is_empty()
@@ -151,13 +173,23 @@ impl LocalWriter {
         }
     }
 
+    pub(crate) fn add_passed_checks(&mut self, checks: Weak<PassedChecks>) {
+        self.verdicts.passed_checks.retain(|checks| checks.strong_count() > 0);
+        self.verdicts.passed_checks.push(checks);
+    }
+
     /// Returns the check result to store for a client's upsert.
     fn inherit_check_result(&self, cx: &Context<'_>, id: &str, content: &Content<'_>) -> Option<CheckFailure> {
         if Health::decode(content.health).check.is_none() || !is_active(content) {
             return None;
         }
-        let latest = self.find_monitored_content(cx, id).filter(|latest| keeps_check_result(latest, content));
-        latest.map_or(Some(CheckFailure::Pending), |latest| Health::decode(latest.health).failure)
+        let get_kept_result = |entry @ (dot, ..): (Dot, _, _)| {
+            let latest = select_monitored_content(cx, entry)?;
+            let failure = Health::decode_stored(dot, &latest).failure;
+            keeps_check_result(&latest, failure, content).then_some(failure)
+        };
+        let get_first_result = || (!self.verdicts.has_passed_check(id, content)).then_some(CheckFailure::Pending);
+        self.find_latest_change(cx, id).and_then(get_kept_result).unwrap_or_else(get_first_result)
     }
 
     /// Shows the monitor the stored content of a row, and returns that if the monitor follows it.
@@ -165,8 +197,11 @@ impl LocalWriter {
         let row = cx.replicas.get_own_table(cx.env).get_row(cx.env.own_index, id).filter(|row| !row.health.is_empty());
         let content = row.and_then(|row| select_monitored_content(cx, (Dot::from(&row), row.into(), row.standing)));
         let lease_version = row.as_ref().and_then(get_lease_version);
-        match &content {
-            Some(content) => self.verdicts.monitor.track_row(cx.env.now, id, content, lease_version),
+        match content.zip(row) {
+            Some((content, row)) => {
+                let stored = Health::decode_stored(Dot::from(&row), &content);
+                self.verdicts.monitor.track_row(cx.env.now, id, (&content, stored), lease_version);
+            }
             None => self.verdicts.monitor.forget_row(id),
         }
         content
@@ -277,7 +312,7 @@ impl LocalWriter {
             let Some((dot, row @ Change { content: Some(content), .. }, _)) = self.find_latest_change(cx, id) else {
                 continue;
             };
-            let latest = Health::decode(content.health);
+            let latest = Health::decode_stored(dot, &content);
             let verdict = self.verdicts.monitor.get_verdict(id, latest);
             // The monitor sees a committed change only once it is applied.
             if verdict == latest || get_verdict_inputs(&content) != get_verdict_inputs(&stored) {

@@ -1,8 +1,8 @@
 //! Keeps leases from ending while a write that renews them, or may do so, waits in the agent.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use zroute_proto::ChangeSet;
+use zroute_proto::{ChangeSet, PassedChecks};
 
 use super::{Agent, ProtocolStopped};
 
@@ -34,5 +34,10 @@ impl Agent {
             drop(expected_write);
         });
         command.await.map(|()| token)
+    }
+
+    /// See [`zroute_proto::Node::add_passed_checks`].
+    pub(crate) async fn add_passed_checks(&self, checks: Weak<PassedChecks>) -> Result<(), ProtocolStopped> {
+        self.protocol.queue_command(|driver| driver.node.add_passed_checks(checks)).await
     }
 }

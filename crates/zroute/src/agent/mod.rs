@@ -63,7 +63,7 @@ pub(crate) use self::row_reads::{PageBatch, ScanCursor};
 pub(crate) use self::startup::{AgentInputs, PreparedAgent, RunningAgent};
 pub(crate) use self::table_shrinking::TableShrinking;
 pub(crate) use self::tasks::{EssentialTasks, spawn_thread};
-pub(crate) use self::views::Completeness;
+pub(crate) use self::views::{Completeness, MAX_MISSING_OWNERS};
 
 /// The state that the agent's threads share.
 pub(crate) struct Agent {

@@ -33,6 +33,8 @@ pub(crate) struct PageBatch {
     pub(crate) feed_sequence: u64,
     /// `None` after the last owner.
     pub(crate) next_cursor: Option<ScanCursor>,
+    /// The names of the owners whose matching rows are left out, because those are not readable.
+    pub(crate) omitted_owners: Vec<String>,
 }
 
 /// An owner that may have matching rows.
@@ -84,11 +86,12 @@ fn find_next_owner<'a>(node: &'a Node, filter: &'a RowFilter, cursor: ScanCursor
 
 /// Passes the owners of one batch to `visit`, each with a superset of its matching rows. Returns the next cursor.
 ///
-/// If `visit` returns false, the next batch starts with the same owner.
+/// If `visit` returns false, the next batch starts with the same owner. `omitted_owners` is that of [`PageBatch`].
 fn visit_owners<'a>(
     node: &'a Node,
     filter: &'a RowFilter,
     mut cursor: ScanCursor,
+    omitted_owners: &mut Vec<String>,
     mut visit: impl FnMut(&MemberView<'a>, &mut dyn Iterator<Item = Row<'a>>) -> bool,
 ) -> Option<ScanCursor> {
     let mut visited_row_count = 0;
@@ -97,10 +100,16 @@ fn visit_owners<'a>(
         if visited_row_count >= BATCH_VISITED_ROWS {
             return Some(cursor);
         }
-        if let Some(member) = member.filter(|member| filter.matches_owner(member))
-            && !visit(&member, &mut rows.inspect(|_| visited_row_count += 1))
-        {
-            return Some(cursor);
+        let mut rows = rows.inspect(|_| visited_row_count += 1);
+        if let Some(member) = member.filter(|member| filter.matches_location(member)) {
+            if !filter.matches_owner(&member) {
+                let owner = create_owner_view(&member);
+                if rows.any(|row| filter.matches_row(&owner, &row)) {
+                    omitted_owners.push(owner.node);
+                }
+            } else if !visit(&member, &mut rows) {
+                return Some(cursor);
+            }
         }
         visited_row_count += ROWS_PER_OWNER_VISIT;
         cursor = next_cursor;
@@ -111,6 +120,12 @@ impl Driver {
     pub(crate) fn find_own_row(&self, id: &str) -> Option<Row<'_>> {
         let member = self.node.get_member(NodeId::from_name(self.agent.get_node_name()))?;
         self.node.get_own_table().get_row(member.index, id).filter(|row| row.standing != Standing::Removed)
+    }
+
+    pub(crate) fn has_only_legacy_drain(&self) -> bool {
+        self.node
+            .get_member(NodeId::from_name(self.agent.get_node_name()))
+            .is_some_and(|own| own.has_only_legacy_drain())
     }
 
     pub(crate) fn is_overflow_blocked(&self, owner: &str) -> bool {
@@ -133,7 +148,8 @@ impl Driver {
     /// Returns the batch at `cursor`, or `None` if its first owner needs memory that the page budget does not have.
     pub(crate) fn read_batch(&mut self, filter: &Arc<RowFilter>, cursor: ScanCursor) -> Option<PageBatch> {
         let (mut copies, mut byte_count, mut lacks_memory) = (Vec::new(), 0, false);
-        let next_cursor = visit_owners(&self.node, filter, cursor, |member, rows| {
+        let mut omitted_owners = Vec::new();
+        let next_cursor = visit_owners(&self.node, filter, cursor, &mut omitted_owners, |member, rows| {
             if byte_count >= BATCH_BYTES {
                 return false;
             }
@@ -148,7 +164,12 @@ impl Driver {
         });
         self.page_cache.new_pins.drain(..).for_each(|rows| self.node.pin_rows(&rows));
         let feed_sequence = self.outputs.feed.sequence;
-        (!lacks_memory || !copies.is_empty()).then_some(PageBatch { copies, feed_sequence, next_cursor })
+        (!lacks_memory || !copies.is_empty()).then_some(PageBatch {
+            copies,
+            feed_sequence,
+            next_cursor,
+            omitted_owners,
+        })
     }
 
     /// Passes the matching rows of the batch at `cursor` to `visit`, without a copy. Returns the next cursor.
@@ -158,7 +179,7 @@ impl Driver {
         cursor: ScanCursor,
         mut visit: impl FnMut(&OwnerView, &Row<'_>),
     ) -> Option<ScanCursor> {
-        visit_owners(&self.node, filter, cursor, |member, rows| {
+        visit_owners(&self.node, filter, cursor, &mut Vec::new(), |member, rows| {
             let owner = create_filtered_view(&self.agent, member, filter);
             rows.filter(|row| filter.matches_row(&owner, row))
                 .for_each(|row| visit(&owner, &with_shown_version(member, row)));

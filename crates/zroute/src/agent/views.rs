@@ -15,7 +15,7 @@ use super::{Agent, Driver, OwnerView, RowFilter, Sample};
 
 /// A log write that takes longer is reported as a warning.
 const DISK_STALL_THRESHOLD: Duration = Duration::from_secs(5);
-const MAX_MISSING_OWNERS: usize = 100;
+pub(crate) const MAX_MISSING_OWNERS: usize = 100;
 /// Bounds the series of `member_lag_seconds`.
 const MAX_LAGGING_MEMBERS: usize = 10;
 

@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zroute_client::{ExplainedInstance, Explanation, HistoryFilter, QuarantineEntry, Route, Verdict};
-use zroute_proto::{CheckFailure, Health};
+use zroute_proto::{Change, CheckFailure, Health};
 use zroute_table::Row;
 
 use super::ApiState;
@@ -74,7 +74,7 @@ impl Collector {
         self.routable_count += u64::from(routable);
         let similar_count = if routable { self.routable_count } else { self.instance_count - self.routable_count };
         if similar_count <= self.limit as u64 {
-            let (node, reason) = (owner.node.clone(), describe_verdict(verdict, &owner.node, row));
+            let (node, reason) = (owner.node.clone(), describe_row(verdict, owner, row));
             let check_passes = get_check_result(row).filter(|_| owner.is_readable).map(|result| result.is_ok());
             let row = owner.is_readable.then(|| convert_row(&owner.node, &owner.region, row));
             self.owners.insert(node.clone());
@@ -124,9 +124,23 @@ fn mentions_name(entry: &QuarantineEntry, name: &str) -> bool {
 
 /// Returns `None` if the owner runs no check of `row`.
 fn get_check_result(row: &Row<'_>) -> Option<Result<(), CheckFailure>> {
-    let Health { check, failure, .. } = Health::decode(row.health);
+    let Health { check, failure, .. } = Health::decode_stored(row.into(), &Change::from(*row).content?);
     let is_checked = row.standing == zroute_table::Standing::Current && row.state <= zroute_table::State::Running;
     (check.is_some() && is_checked).then(|| failure.map_or(Ok(()), Err))
+}
+
+/// Describes `verdict`, and why a `starting` or `suspended` row is not startable either.
+fn describe_row(verdict: Verdict, owner: &OwnerView, row: &Row<'_>) -> String {
+    let reason = describe_verdict(verdict, &owner.node, row);
+    let obstacle = match (verdict, row.state) {
+        (Verdict::NotRunning, zroute_table::State::Starting | zroute_table::State::Suspended) => match row.standing {
+            zroute_table::Standing::OtherBoot => Verdict::HostRebooted,
+            _ if !owner.is_routable() => owner.verdict,
+            _ => return reason,
+        },
+        _ => return reason,
+    };
+    format!("{reason}; it is not startable either, since {}", describe_verdict(obstacle, &owner.node, row))
 }
 
 fn describe_verdict(verdict: Verdict, node: &str, row: &Row<'_>) -> String {

@@ -17,7 +17,7 @@ use super::parameters::{EXPECTED_STATES, Query, parse_limit, parse_optional_name
 use super::scan::Scan;
 use super::stream::{StreamError, StreamSender};
 use super::{ApiState, JSON_LINES};
-use crate::agent::{Agent, Completeness, OwnerView, RowFilter};
+use crate::agent::{Agent, Completeness, MAX_MISSING_OWNERS, OwnerView, RowFilter};
 
 /// Bounds the memory of an app search.
 const MAX_LISTED_APPS: usize = 10_000;
@@ -57,14 +57,19 @@ pub(super) async fn list_instances(
     let (sender, response) = StreamSender::create(&api, JSON_LINES)?;
     let mut scan = Scan::start(api.agent.clone(), filter.clone())?;
     let missing_owners = api.agent.protocol.run_query(move |driver| driver.list_omitted_owners(&filter)).await?;
+    let header = (!missing_owners.is_empty()).then(|| [(MISSING_OWNERS_HEADER, missing_owners.join(","))]);
+    // A full header stands for any further owner.
+    let is_announced = move |name: &String| missing_owners.len() == MAX_MISSING_OWNERS || missing_owners.contains(name);
     tokio::spawn(async move {
         while let Some(batch) = scan.read_batch().await? {
             sender.send_batch(batch, write_instance_line, 0).await?;
         }
-        sender.finish().await;
+        // Otherwise an owner was hidden after the header, and only a broken stream tells the client.
+        if scan.omitted_owners.iter().all(is_announced) {
+            sender.finish().await;
+        }
         Ok::<_, StreamError>(())
     });
-    let header = (!missing_owners.is_empty()).then(|| [(MISSING_OWNERS_HEADER, missing_owners.join(","))]);
     Ok((header, response).into_response())
 }
 

@@ -43,12 +43,25 @@ fn parse_timeout(seconds: f64) -> ApiResult<Duration> {
     })
 }
 
+/// Waits until a drain of 0.3.0 or earlier has a version, which members can confirm. Returns the rest of `timeout`.
+async fn wait_for_drain_version(agent: &Agent, mut timeout: Duration) -> ApiResult<Duration> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(20);
+    while agent.protocol.run_query(|driver| driver.has_only_legacy_drain()).await? {
+        timeout = timeout.checked_sub(POLL_INTERVAL).ok_or_else(|| {
+            ApiError::unavailable("not_ready", "this server has not yet stored the drain of its previous release")
+        })?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(timeout)
+}
+
 /// Runs a wait in the protocol, and removes it from there if `cancellation` completes first.
 async fn run_wait(
     agent: &Agent,
     request: WaitRequest,
     cancellation: impl Future<Output = ()>,
 ) -> ApiResult<Arc<PropagationReport>> {
+    let request = WaitRequest { timeout: wait_for_drain_version(agent, request.timeout).await?, ..request };
     let (sender, receiver) = oneshot::channel();
     let report_result = Box::new(move |report| drop(sender.send(report)));
     let id =

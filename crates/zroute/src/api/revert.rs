@@ -1,6 +1,7 @@
 //! `POST /v1/revert`: an ordinary write whose changes come from this node's own history.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,10 +9,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use zroute_client::{Revert, RevertResult, RevertedRow};
 use zroute_proto::{
-    Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, Write, WriteOptions,
+    Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, PassedChecks, Write, WriteOptions,
 };
 use zroute_table::Row;
 
@@ -24,6 +26,7 @@ use super::submission_queue::WriteScope;
 use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
 use crate::agent::{Agent, Frame, OwnSnapshot};
+use crate::health::{AdvanceCheck, run_advance_checks};
 
 const MAX_LISTED_CHANGES: usize = 1000;
 /// After a conflict with another write, a revert is planned again for this long.
@@ -117,8 +120,8 @@ impl Suffix {
         Ok(Self { to_version, highest_version, frames })
     }
 
-    /// Returns the changes that undo the suffix, and the result without a write.
-    fn plan_revert(&self, agent: &Agent) -> ApiResult<(ChangeSet, RevertResult)> {
+    /// Returns the changes that undo the suffix, the checks of the instances that they start, and the result without a write.
+    fn plan_revert(&self, agent: &Agent) -> ApiResult<(ChangeSet, Vec<AdvanceCheck>, RevertResult)> {
         // Each changed row as it was, and as it is.
         let mut rows = BTreeMap::<&str, [Option<Row<'_>>; 2]>::new();
         for change in self.frames.iter().flat_map(iter_changes).filter(|change| change.version > Some(self.to_version))
@@ -149,8 +152,18 @@ impl Suffix {
             change_count: rows.len() as u64,
             changes: changes.collect(),
         };
-        Ok((change_set, result))
+        let started_rows = rows.values().filter_map(|[earlier, current]| {
+            earlier.filter(|earlier| {
+                get_running_instance(*earlier)
+                    .is_some_and(|instance| current.and_then(get_running_instance) != Some(instance))
+            })
+        });
+        Ok((change_set, started_rows.filter_map(|row| AdvanceCheck::new(&row)).collect(), result))
     }
+}
+
+fn get_running_instance(row: Row<'_>) -> Option<(&str, SocketAddr)> {
+    (row.state == zroute_table::State::Running).then_some((row.app, row.address))
 }
 
 /// Returns what a client has written. A row that differs only in its verdict is not reverted.
@@ -186,9 +199,10 @@ pub(super) async fn revert_rows(
 ) -> ApiResult<Json<RevertResult>> {
     api.agent.check_ready()?;
     let (target, is_dry_run) = parse_request(&api.body_budget.read_body(&api.agent, body).await?.bytes)?;
-    let attempt = || attempt_revert(&api, &client, target, is_dry_run);
+    let passed_checks = OnceCell::new();
+    let attempt = || attempt_revert(&api, &client, target, is_dry_run, &passed_checks);
     let is_conflict = |result: &ApiResult<_>| result.as_ref().is_err_and(|error| error.code == CONCURRENT_WRITE_CODE);
-    let (deadline, mut result) = (Instant::now() + RETRY_TIMEOUT, attempt().await);
+    let (mut result, deadline) = (attempt().await, Instant::now() + RETRY_TIMEOUT);
     while is_conflict(&result) && Instant::now() < deadline {
         // With the timeout, the delays of concurrent reverts do not add up for one write.
         let guard = timeout(RETRY_INTERVAL, api.revert_lock.write()).await;
@@ -209,12 +223,13 @@ pub(super) async fn revert_rows(
     result
 }
 
-/// Plans a revert, and commits it unless another write comes between.
+/// Plans a revert, and commits it unless another write comes between. The first plan with checks fills `passed_checks`.
 async fn attempt_revert(
     api: &ApiState,
     client: &WriteClient,
     target: Target,
     is_dry_run: bool,
+    passed_checks: &OnceCell<Arc<PassedChecks>>,
 ) -> ApiResult<Json<RevertResult>> {
     let (permit, agent) = (api.revert_permits.acquire_permit().await?, api.agent.clone());
     let version = if let Target::Version(version) = target { Some(version) } else { None };
@@ -224,9 +239,14 @@ async fn attempt_revert(
     })?;
     let options = WriteOptions { expected_state: Some(snapshot.state), ..client.options };
     let plan = move || Ok((Suffix::read(&snapshot, &target)?.plan_revert(&agent)?, permit));
-    let ((changes, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
+    let ((changes, checks, result), permit) = tokio::task::spawn_blocking::<_, ApiResult<_>>(plan).await??;
     if is_dry_run {
         return Ok(Json(result));
+    }
+    if !checks.is_empty() {
+        let passed_checks =
+            Arc::downgrade(passed_checks.get_or_init(|| async { run_advance_checks(checks).await.into() }).await);
+        api.agent.add_passed_checks(passed_checks).await?;
     }
     let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
     let client = client.clone().with_options(options);

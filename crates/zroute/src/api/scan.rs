@@ -12,24 +12,28 @@ pub(super) struct Scan {
     agent: Arc<Agent>,
     filter: Arc<RowFilter>,
     cursor: Option<ScanCursor>,
+    /// Those of the batches so far, until the caller takes them.
+    pub(super) omitted_owners: Vec<String>,
 }
 
 impl Scan {
     pub(super) fn start(agent: Arc<Agent>, filter: impl Into<Arc<RowFilter>>) -> ApiResult<Self> {
         agent.check_ready()?;
-        Ok(Self { agent, filter: filter.into(), cursor: Some(ScanCursor::default()) })
+        Ok(Self { agent, filter: filter.into(), cursor: Some(ScanCursor::default()), omitted_owners: Vec::new() })
     }
 
     /// Returns the next batch that has a row.
     pub(super) async fn read_batch(&mut self) -> ApiResult<Option<PageBatch>> {
         while let Some(cursor) = self.cursor {
             let filter = self.filter.clone();
-            let Some(batch) = self.agent.protocol.run_query(move |driver| driver.read_batch(&filter, cursor)).await?
+            let Some(mut batch) =
+                self.agent.protocol.run_query(move |driver| driver.read_batch(&filter, cursor)).await?
             else {
                 self.agent.page_budget.wait_for_capacity().await;
                 continue;
             };
             self.cursor = batch.next_cursor;
+            self.omitted_owners.append(&mut batch.omitted_owners);
             if !batch.copies.is_empty() {
                 return Ok(Some(batch));
             }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use clap::{Args, ValueHint};
-use zroute_client::{Change, InstanceFilter};
+use zroute_client::{Change, DEFAULT_WEIGHT, InstanceFilter, Row};
 use zroute_proto::limits::MAX_TRANSACTION_CHANGES;
 
 use super::change_file::{Mode, parse_changes};
@@ -60,6 +60,19 @@ impl EncodedEntries {
         self.end_offsets.push(self.bytes.len());
     }
 
+    /// Adds an upsert without `op` and without a default `weight`, which a file may omit too.
+    fn push_row_without_defaults(&mut self, row: &Row) {
+        let mut entry = serde_json::to_value(row).expect("every row has a JSON encoding");
+        if let Some(fields) = entry.as_object_mut().filter(|_| row.weight == DEFAULT_WEIGHT) {
+            fields.remove("weight");
+        }
+        self.push_entry(&entry);
+    }
+
+    fn is_one_body(&self) -> bool {
+        self.bytes.len() + ENVELOPE_BYTES <= MAX_BODY_BYTES
+    }
+
     /// Returns the entries in parts of at most [`MAX_BATCH_BYTES`] and [`MAX_BATCH_ENTRIES`].
     fn iter_batches(&self) -> impl Iterator<Item = &[u8]> {
         let (mut start, mut entry_count) = (0, 0);
@@ -94,7 +107,20 @@ pub(super) async fn apply_file(session: &Session, arguments: ApplyArguments) -> 
         Mode::Merge => format!("Applied {}", format_count(entries.end_offsets.len(), "change")),
         Mode::Replace => format!("{node} now has exactly {}", format_count(entries.end_offsets.len(), "row")),
     };
-    if entries.bytes.len() + ENVELOPE_BYTES <= MAX_BODY_BYTES {
+    if !entries.is_one_body() && bytes.len() <= MAX_BODY_BYTES {
+        entries = EncodedEntries::default();
+        visit_changes(&mut |change| match (mode, change) {
+            (_, Change::Upsert(row)) => entries.push_row_without_defaults(&row),
+            (Mode::Merge, change) => entries.push_entry(&change),
+            (Mode::Replace, Change::Delete { .. }) => {}
+        })?;
+        if !entries.is_one_body() {
+            return Err(Error::Invalid(format!(
+                "{name} must be one transaction, but exceeds {MAX_BODY_BYTES} bytes as a request body: split the file"
+            )));
+        }
+    }
+    if entries.is_one_body() {
         let version = match mode {
             Mode::Merge => session.client.commit_json(create_body("changes", &entries.bytes)).await?,
             Mode::Replace => session.client.replace_json(create_body("instances", &entries.bytes)).await?,

@@ -2,6 +2,7 @@
 //!
 //! The protocol thread decides which checks run, keeps the leases, and writes the verdicts.
 
+mod advance_checks;
 mod damping;
 mod probe;
 mod ready_queue;
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zroute_proto::{CheckFailure, CheckTask, CheckUpdate};
 
+pub(crate) use self::advance_checks::{AdvanceCheck, run_advance_checks};
 use self::damping::Damper;
 use self::probe::run_probe;
 use self::ready_queue::ReadyQueue;

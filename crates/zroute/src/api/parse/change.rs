@@ -47,7 +47,7 @@ impl ChangeSeed<'_, '_> {
                 })?,
             Form::Transaction | Form::InstanceList | Form::IdList => id.get_label()?,
         };
-        if self.0.form == Form::Transaction && op.parse_keyword(["upsert", "delete"])? == "delete" {
+        if op.value.is_some() && op.parse_keyword(["upsert", "delete"])? == "delete" {
             return match fields[2..].iter().find(|field| field.value.is_some()) {
                 Some(field) => Err(field.reject("a delete has only the fields op and id")),
                 None => Ok(self.0.builder.push_delete(id).map_err(Into::into)),
