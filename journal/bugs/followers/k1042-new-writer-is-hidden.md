@@ -10,6 +10,6 @@
 
 **Rejected.** Sending each writer's record would give the agent's exact order, but not with an upstream of 0.4.0.
 
-**What remains.** A row whose last change is lost for good stays hidden until it is written with a new version.
+**What remains.** A row whose last change is lost for good stays hidden until it is written with a new version (K1272).
 
 **Tests.** `follower_hides_rows_rewritten_after_restore_with_clock_behind.py`, `row_of_a_new_writer_replaces_a_lost_one_with_a_higher_version`.

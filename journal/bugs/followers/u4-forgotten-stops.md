@@ -13,6 +13,6 @@ the follower's start, and whose heartbeats name no stop that it lacks. From 10 s
 
 **Cost.** A start without a table is ready up to one heartbeat delay later. An owner that the upstream has had only as last known ever since stays hidden, as on a rebooted agent.
 
-**What remains.** Heartbeats name only stops, so after a reboot another change can be late again. An upstream of 0.4.0 cannot verify, so U4 remains with it.
+**What remains.** Heartbeats name only stops, so after a reboot another change can be late again (K1271). An upstream of 0.4.0 cannot verify, so U4 remains with it.
 
 **Tests.** `rebooted_follower_routes_instance_that_it_has_seen_stop.py`, `follower_undoes_stop_of_departed_server.py`, and two tests in `follow/replica/tests.rs`.

@@ -12,6 +12,6 @@
 
 **Cost.** A sort of the answer if the servers differ in size. It was not timed.
 
-**What remains.** If an answer holds about as few instances as there are servers, each has one, whatever its size. The random order of HTTP lookups is unchanged.
+**What remains.** If an answer holds about as few instances as there are servers, each has one, whatever its size (K1273). The random order of HTTP lookups is unchanged.
 
 **Tests.** `subset_overloads_instances_of_small_server.py`, `stable_subset_has_each_owner_in_proportion_to_its_instances`.
