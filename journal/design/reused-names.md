@@ -27,4 +27,7 @@ that the removal excuses, so both releases agree on it. A node of 0.4.0 still sh
 **Weaker than before.** If every node has forgotten a name, after 1,024 later purges or because the purge preceded 0.5.0, an old backup of any node is a late holder of it. The page's expiry prevented that.
 Keeping the expiry for this case would let a wrong clock discard the last copy again.
 
+**What failed.** A remembered purge first reached the new server only by anti-entropy, after its first write. That write then preceded the hiding, and the old replacement of all rows made it a conflict.
+The answers of the holders, which precede a fresh table, now carry it.
+
 **Wrong guess.** K1151's script and K1140's first trigger had stopped failing, which looked like a fix. Since 7de66584 a shortage no longer purges a server that has left, so they only lacked their purge.

@@ -3,7 +3,7 @@
 Promises: MEM-6 (a removed name with an empty disk starts anew), MEM-2 and FRESH-3 (a healthy server stays routed).
 Trigger: one agent is stopped, and its host keeps running. Meanwhile n0, which has once replaced all its rows, leaves
 and is purged, and a new server takes its name and runs an instance. Then the stopped agent starts again.
-With --drain, n0 was drained and dies without a leave.
+With --drain, n0 was also drained, and dies without a leave.
 Expected: the instance stays routed, as it does if that agent's host has rebooted.
 Got: the instance becomes a conflict on every server, or with --drain its server is drained. Its app gets fresh empty
 answers until a client repairs that.
@@ -30,11 +30,10 @@ RETENTION_S = 10
 
 with Fleet(4, extra_arguments=[f"--retention={RETENTION_S}s"]) as fleet:
     server, absent_peer, observer, _ = fleet.nodes
+    row = {"id": "old-1", "app": "old", "address": "127.0.0.2:8080", "state": "running"}
+    assert server.send_request("PUT", "/v1/instances", {"instances": [row]})[0] == 200
     if IS_DRAINED:
         run_checked(server, "drain")
-    else:
-        row = {"id": "old-1", "app": "old", "address": "127.0.0.2:8080", "state": "running"}
-        assert server.send_request("PUT", "/v1/instances", {"instances": [row]})[0] == 200
     run_checked(server, "wait")
     absent_peer.kill(signal.SIGTERM)
     if IS_CONTROL:

@@ -201,7 +201,7 @@ impl Synchronizer {
             missing: Box::new(missing),
             is_provisional,
             stored_fleet,
-            removal: cx.topology.get_member(owner).and_then(|member| member.removal.clone()).map(Box::new),
+            removal: cx.topology.find_removal_for_process(owner, incarnation).map(Box::new),
         };
         self.send_routed(cx, &[owner], answer);
     }

@@ -77,6 +77,19 @@ impl Topology {
         Some(self.peering.purged_names.remove(position).removal)
     }
 
+    /// Returns the removal of the name `id` for its starting process `incarnation`, which must have it before it writes.
+    /// That includes a remembered purge, unless the process is known to have a writer.
+    pub(crate) fn find_removal_for_process(&self, id: NodeId, incarnation: u64) -> Option<Removal> {
+        let member = self.get_member(id);
+        let has_writer = member
+            .is_some_and(|member| member.record.incarnation == incarnation && member.record.last_writer.is_some());
+        let mut removal = member.and_then(|member| member.removal.clone());
+        if let Some(purged) = self.peering.purged_names.iter().find(|name| name.id == id && !has_writer) {
+            removal.get_or_insert_default().join(&purged.removal);
+        }
+        removal
+    }
+
     pub(crate) fn is_name_purged(&self, id: NodeId) -> bool {
         self.peering.purged_names.iter().any(|name| name.id == id)
     }
