@@ -60,6 +60,20 @@ fn load_far_beyond_the_processors_unroutes_no_healthy_server() {
     assert_eq!(run_overload(2 * RATE, "--core-share 0.0125").flap_count, 0);
 }
 
+/// The parents shed most changes, and each of their steps takes over 200 ms (K862).
+#[test]
+fn sync_delivers_shed_changes_during_an_overload() {
+    for seed in 0..3 {
+        let report = run_command(&format!(
+            "--regions iad --region-nodes 10 --core-share 0.025 --max-stall-ms 100 --rate 20000 --seconds 8 \
+            --recovery-seconds 4 --seed {seed}"
+        ));
+        let mean_tail = report.tails[OVERLOAD.start..][..8].iter().sum::<Duration>() / 8;
+        assert!(mean_tail > Duration::from_secs(1), "the fleet is not overloaded: {report:?}");
+        assert!(mean_tail < Duration::from_secs(5), "{report:?}");
+    }
+}
+
 /// The stops alone exceed a parent's link, whose queue of 100 ms drops packets before its delay is severe.
 #[test]
 fn stops_beyond_the_link_capacity_cause_no_congestion_collapse() {
