@@ -8,3 +8,7 @@
 ## Run 2: the share of sync
 
 **The question.** Sync was made to yield because merges delayed live input on such hosts. Does its new share drain an overload faster there, without delaying fresh changes in a heal?
+
+## Run 3: tolerance for late neighbors, with and without the share of sync
+
+**The question.** Run 2 collapsed, and its control did not start. Do the changes to failover and to the window end that collapse, and is the share of sync a gain or a cause?
