@@ -24,7 +24,7 @@ use crate::identity::dots::WriterId;
 use crate::identity::lineage::WriterRecord;
 use crate::log::{CheckpointWriter, ProcessStamp, Replay, replay, replay_source};
 use crate::state::{Class, Liveness};
-use crate::wire::LinkRecord;
+use crate::wire::{LinkRecord, OwnerHead};
 
 /// A node with a replica of the member `peer`.
 pub(super) struct Receiver {
@@ -343,6 +343,24 @@ fn transaction_of_an_unknown_writer_waits_for_its_record_and_keeps_the_owner_rou
     replicas.add_writers(env, receiver.index, &[record]);
     receiver.apply_slices(1);
     receiver.expire_held_transactions();
+    assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable());
+    assert_eq!(receiver.count_routes(), 2);
+}
+
+/// A start without a table knows no writer, so it holds the transactions of every owner whose rows have not arrived.
+#[test]
+fn overdue_transaction_keeps_the_answer_that_names_its_writer() {
+    let (mut receiver, mut upsert) = (Receiver::new([create_upserts(0, 0..1)]), create_upserts(0, 1..2));
+    let (id, added) = (WriterId(8), create_coverage(1));
+    let record = WriterRecord { id, start: FIRST_VERSION + 1, parent: Some(WRITER), added, ..create_writer_record() };
+    let head = OwnerHead { writer: id, coverage: create_coverage(1).union(&record.get_dot().into()), ..create_head(1) };
+    receiver.fixture.replicas.accept_head(&mut receiver.fixture.env, receiver.index, head, START);
+    (upsert.header.writer, upsert.header.first_version) = (id, record.start + 1);
+    receiver.apply_transaction(upsert);
+    receiver.expire_held_transactions();
+    receiver.fixture.replicas.add_writers(&mut receiver.fixture.env, receiver.index, &[record]);
+    assert!(!receiver.fixture.replicas[receiver.index].visibility.is_routable());
+    receiver.apply_slices(1);
     assert!(receiver.fixture.replicas[receiver.index].visibility.is_routable());
     assert_eq!(receiver.count_routes(), 2);
 }

@@ -162,7 +162,12 @@ impl ReplicaStore {
         while let Some(held) = queue.transactions.get(queue.overdue_count).filter(|held| held.deadline <= time) {
             let member = &self.members[index];
             // The answer to a query after the first deadline has the held writer, unless the owner has lost that.
-            if member.is_alive() && (queue.overdue_count == 0 || member.confirmation == Confirmation::Confirmed) {
+            let needs_query = match member.confirmation {
+                Confirmation::Confirmed => true,
+                Confirmation::Answered { writer, .. } if writer == held.header.writer => false,
+                _ => queue.overdue_count == 0,
+            };
+            if member.is_alive() && needs_query {
                 self.require_confirmation(env, index, env.now);
             }
             queue.overdue_count += 1;

@@ -57,10 +57,14 @@ impl RouteCountLog {
 }
 
 impl Driver {
-    /// Adds the apps of the serving rows of unroutable owners, from `first_index` on. Returns where to continue.
+    /// Adds the apps of the serving rows of hidden owners, from `first_index` on. Returns where to continue.
+    ///
+    /// It skips owners with last known routes. A node that is behind masks most owners, and has no time to read their rows.
     fn collect_hidden_apps(&self, first_index: u16, apps: &mut HashSet<Box<str>>) -> Option<u16> {
         let (table, mut row_count) = (self.node.table(), 0);
-        for member in self.node.iter_members_from(first_index).filter(|member| !member.is_routable) {
+        for member in
+            self.node.iter_members_from(first_index).filter(|member| !member.is_routable && !member.is_last_known)
+        {
             if row_count >= MAX_SLICE_ROWS {
                 return Some(member.index.0);
             }
@@ -92,7 +96,11 @@ impl Agent {
         let app_count = unserved_app_count + hidden_app_count;
         Ok([
             Sample::new("routable_rows", "Rows that lookups return.", row_count as u64),
-            Sample::new("apps_without_routes", "Apps that have rows, none of which is routable.", app_count as u64),
+            Sample::new(
+                "apps_without_routes",
+                "Apps that have rows, and not even a last known route.",
+                app_count as u64,
+            ),
         ])
     }
 }

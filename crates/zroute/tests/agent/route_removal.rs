@@ -1,5 +1,6 @@
 //! `max-route-removal`, and the metrics and the log line that show a loss of routes.
 
+use rustix::process::Signal;
 use zroute_client::{Change, Row};
 
 use crate::harness::{TestAgent, create_row, create_stopped_row, create_upserts, get_refusal, wait_until};
@@ -95,4 +96,17 @@ async fn metrics_count_routes_and_the_apps_that_lack_one() {
     owner.client.clone().with_actor(Some("deploy/v2")).replace_instances(&[]).await.unwrap();
     let fields = r#"actor="deploy/v2" actor_ended_routes=40"#;
     wait_until("the actor is logged", async || replica.read_log().contains(fields)).await;
+}
+
+/// K1300: counting such apps read all rows of every masked owner in each scrape.
+#[tokio::test]
+async fn app_with_a_last_known_route_does_not_count_as_without_routes() {
+    let mut owner = TestAgent::start_single().await;
+    let replica = owner.start_peer("nrt-2").await;
+    owner.client.replace_instances(&[create_row("a", "web"), create_stopped_row("b", "idle")]).await.unwrap();
+    wait_until("the row is routed", async || replica.get_metric("zroute_routable_rows").await == 1.0).await;
+    // A node that hears no peer keeps the last known routes of a dead one.
+    owner.stop(Signal::KILL).await;
+    wait_until("the owner is masked", async || replica.get_metric("zroute_routable_rows").await == 0.0).await;
+    assert_eq!(replica.get_metric("zroute_apps_without_routes").await, 1.0);
 }
