@@ -24,6 +24,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [transport](design/transport.md) | Datagrams for small changes, and streams for large ones |
 | [overload](design/overload.md) | Why the fleet collapsed under overload |
 | [catch-up](design/catch-up.md) | What a fetch of missed changes costs, and the wait of a start without a table |
+| [sync-under-overload](design/sync-under-overload.md) | The share of a late node's time that sync gets |
 | [congestion-control](design/congestion-control.md) | Rate control of the live class |
 | [waits](design/waits.md) | Telling a client when every server routes by its write |
 | [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
@@ -39,6 +40,8 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | Entry | Decision |
 | --- | --- |
 | [identity](design/identity.md) | Writer ids and one merge for all histories of a name |
+| [reused-names](design/reused-names.md) | What protects a new server from the past of its name |
+| [writer-retirement](design/writer-retirement.md) | Why no count of reboots ends a name |
 | [migration-to-writer-ids](design/migration-to-writer-ids.md) | Converting the tables and mutes of 0.2.0 and 0.3.0 |
 | [epochs-and-merge](design/epochs-and-merge.md) | Versions after a disk loss, and the merge rule, until 0.3.0 |
 | [heal](design/heal.md) | Catch-up after a long partition |
