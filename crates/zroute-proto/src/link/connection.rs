@@ -17,6 +17,9 @@ use crate::timers::{Time, millis};
 /// A round trip above this is a fault of the path or of the neighbor. The longest one between regions is a third of it.
 pub(crate) const SLOW_RTT: Duration = millis(1000);
 
+/// The next supplier replays one second, so a node that is on time waits no longer than this for the last one.
+const MAX_REPLAYED_GAP: Duration = millis(850);
+
 /// What the topology has decided for a link to another region.
 #[derive(Debug, Default)]
 pub(crate) struct CrossRole {
@@ -122,6 +125,8 @@ pub(crate) struct Link {
     pub(super) baseline: Duration,
     /// What the lateness of either end adds to the timeouts for silence.
     pub(super) tolerance: Duration,
+    /// The silence after which the neighbor supplies this node no longer, whatever the tolerance.
+    pub(super) max_supply_gap: Duration,
     /// When either end or most of its peers were last late.
     pub late_at: Option<Time>,
     /// The neighbor is probed when its next packet is overdue.
@@ -166,6 +171,7 @@ impl Link {
             lateness: NeighborLateness::default(),
             baseline: Duration::ZERO,
             tolerance: Duration::ZERO,
+            max_supply_gap: MAX_REPLAYED_GAP,
             late_at: None,
             is_watched: false,
             role: CrossRole::default(),
@@ -195,11 +201,12 @@ impl Link {
 
     /// Returns when the neighbor has missed a hello, unless it is heard.
     pub(crate) fn get_hello_deadline(&self) -> Time {
-        self.last_heard_at + SILENCE_TIMEOUT.min(PROBE_TIMEOUT + self.tolerance)
+        self.last_heard_at + PROBE_TIMEOUT + self.tolerance
     }
 
     pub(super) fn update_tolerance(&mut self, now: Time, own_lateness: &OwnLateness) {
         self.tolerance = own_lateness.get_link_tolerance(&self.lateness);
+        self.max_supply_gap = SILENCE_TIMEOUT.min(MAX_REPLAYED_GAP + own_lateness.get_tolerance());
         if own_lateness.is_link_late(&self.lateness) {
             self.late_at = Some(now);
         }

@@ -57,7 +57,8 @@ pub(crate) struct SupplyGap {
 impl Link {
     /// Returns when the neighbor counts as silent, unless it is heard.
     fn get_silence_time(&self, slack: Duration) -> Time {
-        self.lateness.get_reply_deadline(slack.max(self.tolerance), self.rtt.get()).min(self.get_hello_deadline())
+        let reply_deadline = self.lateness.get_reply_deadline(slack.max(self.tolerance), self.rtt.get());
+        reply_deadline.min(self.get_hello_deadline()).min(self.last_heard_at + self.max_supply_gap)
     }
 
     fn get_timeliness(&self, now: Time, slack: Duration) -> Timeliness {
