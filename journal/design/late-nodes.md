@@ -28,7 +28,9 @@ Streams grow with the rate of changes, so their share is larger at 2,000 a secon
 | Option | Result |
 | --- | --- |
 | **A link's timeouts grow with the lateness that either end has reported** | Chosen. Two hubs that stall for 1.7 s five times: 177 dials and 231 records before, none now (simulated) |
-| **No bypass of a link with a late end** | Chosen. Measured only together with the others |
+| No bypass of a link with a late end | Undone: one stall of 120 ms in 3 s then disabled it for good (K1290) |
+| **A bypass waits eight tolerances longer** | Chosen. Measured only together with the others |
+| **A socket with an old backlog answers one connection attempt in each round** | Chosen, see [K1015](../bugs/membership/k1015-handshakes-prevent-recovery.md) |
 | **The baseline includes the region's own nodes below the hubs** | Chosen. With the ten upper nodes of 30 stalled: 7 and 11 standby subscriptions, 20 and 20 without this alone, 27 and 21 before (simulated). Hubs stay out of the median, so starved hubs are still bypassed |
 | **A tolerance of 500 ms during a catch-up** | Chosen. All uplinks get the same large messages at once, so their first stall precedes any report. Measured only together with the others |
 | **A late node paces its dials** | Chosen. 30 starved hosts in an outage of 12 s: 2,622 dials before, 836 now (simulated) |

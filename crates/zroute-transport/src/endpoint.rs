@@ -39,6 +39,8 @@ pub(crate) struct Endpoint {
     pub(crate) delivery_queue: SlotQueue,
     /// Connections that may have packets to send.
     pub(crate) transmit_queue: SlotQueue,
+    /// The connection attempts that this round of reading still answers.
+    pub(crate) attempt_allowance: usize,
     /// Closures that the driver has not heard of. Each call of `poll` empties it.
     closures: VecDeque<(ConnectionId, SocketAddr, CloseReason)>,
     quic: quinn_proto::Endpoint,
@@ -57,6 +59,7 @@ impl Endpoint {
             connections: ConnectionTable::default(),
             delivery_queue: SlotQueue::default(),
             transmit_queue: SlotQueue::default(),
+            attempt_allowance: usize::MAX,
             closures: VecDeque::new(),
             quic: quinn_proto::Endpoint::new(create_endpoint_config(), Some(server_config), false, None),
             client_config: create_client_config(&credentials, config.live_transport),
@@ -114,6 +117,8 @@ impl Endpoint {
     }
 
     fn accept(&mut self, now: Instant, incoming: Incoming) {
+        let Some(allowance) = self.attempt_allowance.checked_sub(1) else { return self.quic.ignore(incoming) };
+        self.attempt_allowance = allowance;
         let handshake_count = self.connections.totals.incoming_handshake_count;
         let address = incoming.remote_address();
         let response = if self.is_full(handshake_count) {

@@ -30,6 +30,9 @@ const MAX_RECEIVE_BYTES: u64 = 512 << 10;
 const MAX_RECEIVE_HANDSHAKES: usize = 8;
 /// A thread that is starved of CPU reads less at a time, so that the caller's timers run in between.
 const MAX_RECEIVE_TIME: Duration = Duration::from_millis(300);
+/// A round answers only one connection attempt once the socket has had a backlog for this long. Most of them have then
+/// been abandoned, and their key exchanges would keep the socket full.
+const MAX_BACKLOG_TIME: Duration = Duration::from_millis(1000);
 
 /// Why a transport could not start.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +56,8 @@ pub struct Transport {
     /// Whether a channel's queue has drained since `poll` last returned.
     has_drained_channel: bool,
     has_unread_input: bool,
+    /// Since when every poll has left packets in the socket.
+    backlog_since: Option<Instant>,
     input_batching: InputBatching,
     receive_buffers: ReceiveBuffers,
     /// The bound or else the advertised IP address, if the host had it at the start.
@@ -87,6 +92,7 @@ impl Transport {
             quic_datagram_slots: SlotQueue::default(),
             has_drained_channel: false,
             has_unread_input: false,
+            backlog_since: None,
             receive_buffers: ReceiveBuffers::new(),
             required_ip: is_local_ip(required_ip).then_some(required_ip),
             waker,
@@ -180,6 +186,7 @@ impl Transport {
             self.has_unread_input = false;
             let packet_count = if readiness.is_readable { self.receive(&mut handle_event)? } else { 0 };
             now = Instant::now();
+            self.backlog_since = self.has_unread_input.then(|| self.backlog_since.unwrap_or(now));
             let has_quic_packet = self.endpoint.delivery_queue.len() + self.endpoint.transmit_queue.len() > 0;
             self.input_batching.record_read(now, input_delay.is_some(), packet_count, has_quic_packet);
             self.endpoint.handle_timers(now);
@@ -204,6 +211,8 @@ impl Transport {
         let handshake_limit = endpoint.connections.totals.incoming_handshake_count + MAX_RECEIVE_HANDSHAKES;
         let sockets: SmallVec<[_; 1]> = endpoint.egress.iter_sockets().cloned().collect();
         let mut deadline = None;
+        let has_old_backlog = self.backlog_since.is_some_and(|since| since.elapsed() >= MAX_BACKLOG_TIME);
+        endpoint.attempt_allowance = if has_old_backlog { 1 } else { usize::MAX };
         for _ in 0..MAX_RECEIVE_CALLS {
             let mut has_more = false;
             for socket in &sockets {

@@ -7,6 +7,6 @@
 **Cause.** Nodes that were busy with the catch-up answered late. Their neighbors replaced the links, became hubs, dialed the owners for their own copies and subscribed to standby links.
 Each of those made more nodes late.
 
-**Fix.** Reported lateness and a catch-up extend those timeouts, and no link with a late end is bypassed. [late-nodes.md](../../design/late-nodes.md) has the options, figures and costs.
+**Fix.** Reported lateness and a catch-up extend those timeouts, and postpone the bypass of a link. [late-nodes.md](../../design/late-nodes.md) has the options, figures and costs.
 
 **Tests.** `cpu_shortage.rs` in the simulator, and `heal_of_busy_region_multiplies_inbound_bytes.py`.

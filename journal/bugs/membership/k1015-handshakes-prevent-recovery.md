@@ -9,4 +9,7 @@
 **Fix.** A node that has been late for three seconds of five spaces its dials by its lateness, does not widen its search for uplinks, and waits longer for handshakes and hellos.
 So the rate falls until the host keeps up. A single pause does not count, since the node must then dial at once. [late-nodes.md](../../design/late-nodes.md) has the figures.
 
-**Tests.** `late_hosts_dial_slowly_during_an_outage_and_recover`, and `region_on_busy_host_never_recovers_from_outage.py`.
+That alone healed 110 of the 120 agents in 45 s, and all of them in only one run of four. The lowest ranks, which everyone dials, kept 3 MB of abandoned attempts in their sockets and answered each.
+Once a socket has had a backlog for 1 s, a round of reading now answers one attempt and ignores the others. Refusing all would keep joiners from a seed that is busy with data.
+
+**Tests.** `old_backlog_of_attempts_causes_few_key_exchanges_and_blocks_no_later_attempt`, `late_hosts_dial_slowly_during_an_outage_and_recover`, and `region_on_busy_host_never_recovers_from_outage.py`.

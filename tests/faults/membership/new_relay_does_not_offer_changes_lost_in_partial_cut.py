@@ -11,7 +11,7 @@ anti-entropy, up to 7 s later or more. From 3.3 s after the stop they mask the o
 --control writes 4 s after the cut, when the relay already forwards.
 """
 
-# case: fixed U19
+# case: fixed timed U19
 
 import sys
 import time

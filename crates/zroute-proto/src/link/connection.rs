@@ -20,6 +20,10 @@ pub(crate) const SLOW_RTT: Duration = millis(1000);
 /// The next supplier replays one second, so a node that is on time waits no longer than this for the last one.
 const MAX_REPLAYED_GAP: Duration = millis(850);
 
+/// An answer waits behind those to other neighbors, so it can take this many tolerances, which is 12 s at most.
+const BYPASS_DELAY_FACTOR: u32 = 8;
+const ANSWER_TOLERANCE_LIFETIME: Duration = millis(3000);
+
 /// What the topology has decided for a link to another region.
 #[derive(Debug, Default)]
 pub(crate) struct CrossRole {
@@ -127,8 +131,8 @@ pub(crate) struct Link {
     pub(super) tolerance: Duration,
     /// The silence after which the neighbor supplies this node no longer, whatever the tolerance.
     pub(super) max_supply_gap: Duration,
-    /// When either end or most of its peers were last late.
-    pub late_at: Option<Time>,
+    /// The greatest recent tolerance for slow answers, and until when it counts.
+    answer_tolerance: (Duration, Time),
     /// The neighbor is probed when its next packet is overdue.
     pub(super) is_watched: bool,
     pub role: CrossRole,
@@ -172,7 +176,7 @@ impl Link {
             baseline: Duration::ZERO,
             tolerance: Duration::ZERO,
             max_supply_gap: MAX_REPLAYED_GAP,
-            late_at: None,
+            answer_tolerance: Default::default(),
             is_watched: false,
             role: CrossRole::default(),
             rtt: RttFilter::default(),
@@ -207,9 +211,20 @@ impl Link {
     pub(super) fn update_tolerance(&mut self, now: Time, own_lateness: &OwnLateness) {
         self.tolerance = own_lateness.get_link_tolerance(&self.lateness);
         self.max_supply_gap = SILENCE_TIMEOUT.min(MAX_REPLAYED_GAP + own_lateness.get_tolerance());
-        if own_lateness.is_link_late(&self.lateness) {
-            self.late_at = Some(now);
+        let tolerance = own_lateness.get_answer_tolerance(&self.lateness, self.baseline);
+        if tolerance >= self.answer_tolerance.0 || now >= self.answer_tolerance.1 {
+            self.answer_tolerance = (tolerance, now + ANSWER_TOLERANCE_LIFETIME);
         }
+    }
+
+    /// Returns for how much longer the link must be slow before its path counts as the cause, and not a lack of CPU time.
+    pub(crate) fn get_bypass_delay(&self) -> Duration {
+        BYPASS_DELAY_FACTOR * self.answer_tolerance.0
+    }
+
+    /// Returns whether the round trips have been slow for longer than the lateness of either end explains.
+    pub(crate) fn has_slow_path(&self, now: Time) -> bool {
+        self.rtt.is_slow && self.rtt.slow_since.is_some_and(|since| now >= since + self.get_bypass_delay())
     }
 
     /// Sends a hello soon, since a field has changed. Returns when.

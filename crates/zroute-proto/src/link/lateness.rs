@@ -125,9 +125,9 @@ impl OwnLateness {
         compute_tolerance(neighbor.report.to_duration()).max(self.get_tolerance()).max(min_tolerance)
     }
 
-    /// Returns whether this node, `neighbor` or most of their peers have just been late.
-    pub(super) fn is_link_late(&self, neighbor: &NeighborLateness) -> bool {
-        self.get_peak().max(self.baseline).max(neighbor.report.to_duration()) > MAX_LATENESS
+    /// Returns the tolerance that explains slow answers of `neighbor`, whose peers have the lateness `baseline`.
+    pub(super) fn get_answer_tolerance(&self, neighbor: &NeighborLateness, baseline: Duration) -> Duration {
+        compute_tolerance(baseline.max(neighbor.report.to_duration())).max(self.get_tolerance())
     }
 
     pub(super) fn create_report(&self) -> Lateness {

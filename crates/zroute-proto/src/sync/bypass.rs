@@ -2,7 +2,7 @@
 //!
 //! Links follow ranks, so a node and an owner with a healthy path between them can both have only slow neighbors. Each page
 //! then costs seconds at each hop. No slow link means no bypass, so a heal or a start still asks an owner once per region.
-//! A link with a late end does not count as slow, since each bypass would take more of the time that is short.
+//! A link with a late end counts as slow only later, since each bypass would take more of the time that is short.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use zroute_table::OwnerIndex;
 use super::confirmation::MAX_PROMPT_OWNERS;
 use super::head_requests::HeadRequests;
 use super::{Context, Synchronizer};
-use crate::link::SLOW_RTT;
+use crate::link::{Link, SLOW_RTT};
 use crate::network::ConnectionId;
 use crate::replicas::OwnerState;
 use crate::timers::{NEVER, Time};
@@ -41,14 +41,15 @@ impl Synchronizer {
         let is_needed =
             cx.links.contains(connection) && is_awaiting_network(cx, &self.head_requests, &cx.replicas[index]);
         let Some(session) = self.sessions.get_mut(&connection) else { return NEVER };
-        let late_at = cx.links.get(connection).and_then(|link| link.late_at).unwrap_or_default();
-        let stalled_at = sent_at.max(session.fetch_answered_at).max(late_at) + PAGE_TIMEOUT;
+        let delay = cx.links.get(connection).map(Link::get_bypass_delay).unwrap_or_default();
+        let stalled_at = sent_at.max(session.fetch_answered_at) + PAGE_TIMEOUT + delay;
         if !is_needed {
             // The owner can return or become masked while the request is outstanding, which starts no pass over the fetches.
             return if stalled_at > cx.env.now { stalled_at } else { cx.env.now + PAGE_TIMEOUT };
         }
         session.is_stalled |= stalled_at <= cx.env.now;
-        stalled_at
+        // The delay can end sooner.
+        stalled_at.min(cx.env.now + PAGE_TIMEOUT)
     }
 
     /// Returns the direct link to an owner if a request for it should use that instead of `usual_link`.
@@ -64,8 +65,7 @@ impl Synchronizer {
         // Another neighbor may be behind the same fault, and would take a further `PAGE_TIMEOUT` to count as slow.
         let is_bypassed = direct_link.is_some_and(|link| link == usual_link || !is_stalled(link))
             && self.delayed_owners.contains(&index);
-        let is_late = cx.links[usual_link].late_at.is_some_and(|late_at| cx.env.now < late_at + PAGE_TIMEOUT);
-        let is_slow = !is_late && (is_stalled(usual_link) || cx.links[usual_link].rtt.is_slow());
+        let is_slow = is_stalled(usual_link) || cx.links[usual_link].has_slow_path(cx.env.now);
         if (is_bypassed || is_slow) && is_awaiting_network(cx, &self.head_requests, member) {
             self.delayed_owners.insert(index);
             direct_link.inspect(|link| cx.links.retain_link(*link, cx.env.now + PAGE_TIMEOUT))

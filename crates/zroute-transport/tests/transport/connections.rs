@@ -74,6 +74,28 @@ fn handshake_succeeds_while_many_others_are_incomplete() {
 }
 
 #[test]
+fn old_backlog_of_attempts_causes_few_key_exchanges_and_blocks_no_later_attempt() {
+    let mut fixture = Fixture::new(&[0]);
+    let config = TransportConfig { emulation_path: None, ..fixture.create_config() };
+    let (mut dialer, address) = (Node::bind(config), fixture.get_address(0));
+    for _ in 0..64 {
+        dialer.transport.connect(address);
+    }
+    dialer.poll(Duration::ZERO);
+    let server = &mut fixture.nodes[0];
+    server.poll(Duration::ZERO);
+    assert!(server.transport.has_unread_input());
+    thread::sleep(Duration::from_millis(1100));
+    while server.transport.has_unread_input() {
+        server.poll(Duration::ZERO);
+    }
+    let handshake_count = server.transport.get_statistics().handshake_count;
+    assert!(handshake_count < 32, "expected most of 64 attempts to be ignored, got {handshake_count} handshakes");
+    fixture.nodes.push(dialer);
+    fixture.wait_until(|nodes| nodes[1].connections.len() == 64);
+}
+
+#[test]
 fn invalid_address_is_reported() {
     let mut fixture = Fixture::new(&[0]);
     let address = "127.0.0.1:0".parse().unwrap();
