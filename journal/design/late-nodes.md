@@ -59,7 +59,12 @@ The real runs had the other changes of that time, and a script that read `/metri
 | `heal_of_busy_region_multiplies_inbound_bytes.py`: MB into the region, with the fresh changes | 65.8 | 9.7 |
 | The slowest fresh change; the heal | 7.8 s; 61 s | 2.1 s; 67 s |
 | Standby subscriptions; changes of the parent; link records | 170; 237; 1,036 | 24; 102; 283 |
-| 120 agents on one core, after an outage of 12 s | The median one knows 1 live member after 27 s | All healthy after 50 s |
+| 120 agents on one core, after an outage of 12 s | The median one knows 1 live member after 27 s | It has all rows after 30 to 45 s. All were healthy in one run of five |
+
+With the bounded bypass, the heal took 47 s, 8.8 MB and 1.3 copies, and a fresh change 2.1 s. Two runs beside the script with 120 agents did not end within 170 and 230 s, the first with the duty cycle. They were not traced.
+
+On other hosts than before, and together with the other changes of that day, 3,000 agents healed a cut of 2 minutes in 16 s, with 28.5 MB for 4.9 MB of rows and no stale table.
+Fresh changes had a p99 of 1.9 s on the same side. The other regions needed 8.8 s at 61% of their hosts' time; what they wait for is not known.
 
 Simulated: `heal --nodes 48 --region-nodes 24 --other-regions 8 --rows 2000 --rate 200 --seconds 4 --rank-order --emulated-nodes 3000 --emulated-core-share 0.04`, seeds 0 to 2.
 
@@ -67,7 +72,7 @@ Simulated: `heal --nodes 48 --region-nodes 24 --other-regions 8 --rows 2000 --ra
 | --- | --- | --- |
 | Copies of a missed row | 4.0, 1.6, 4.5 | 1.7, 1.1, 2.0 |
 | Link records | 255, 174, 408 | 103, 94, 117 |
-| Standby subscriptions | 9, 16, 19 | 10, 9, 8; 25 for seed 0 in a later build |
+| Standby subscriptions | 9, 16, 19 | 10, 9, 8; 28, 26, 30 in the last build |
 | The heal, s | 7.0, 7.3, 6.6 | 7.9, 7.1, 7.1 |
 | Fresh p99 on the same side, s | 0.8, 0.8, 1.0 | 2.0, 0.8, 0.9 |
 

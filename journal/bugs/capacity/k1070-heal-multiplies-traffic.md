@@ -9,4 +9,6 @@ Each of those made more nodes late.
 
 **Fix.** Reported lateness and a catch-up extend those timeouts, and postpone the bypass of a link. [late-nodes.md](../../design/late-nodes.md) has the options, figures and costs.
 
+**Still open.** The script's fresh changes take 2.1 s against its limit of 2 s, and among 3,000 agents the heal takes twice its target.
+
 **Tests.** `cpu_shortage.rs` in the simulator, and `heal_of_busy_region_multiplies_inbound_bytes.py`.
