@@ -138,6 +138,14 @@ impl Removal {
         hidden.map(|(id, writer)| id.get_dots(0..writer.version_end))
     }
 
+    /// Iterates over the writers whose removal is requested here, and has no later state in `own`.
+    pub(crate) fn iter_new_requests(&self, own: &Self) -> impl Iterator<Item = WriterId> {
+        let is_new = |id, writer: &WriterRemoval| own.writers.get(id).is_none_or(|own| own.counter < writer.counter);
+        let requests =
+            self.writers.iter().filter(move |(id, writer)| writer.get_state() == REQUESTED && is_new(*id, writer));
+        requests.map(|(id, _)| *id)
+    }
+
     /// Returns whether a join with `other` changes nothing.
     pub(crate) fn includes(&self, other: &Self) -> bool {
         let mut joined = self.clone();

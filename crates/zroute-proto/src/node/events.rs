@@ -52,7 +52,7 @@ impl Node {
             }
             WriterEvent::Unrouted { end, class } => self.with_stops(|stops, _| stops.record_own_stop(end, class)),
             WriterEvent::Merged => self.with_stops(|stops, cx| stops.record_inherited_stops(cx.env, cx.replicas)),
-            WriterEvent::Retired => self.publish_own_removal(),
+            WriterEvent::RemovalChanged => self.publish_own_removal(),
             WriterEvent::Announced(notice) => {
                 if matches!(notice, Notice::WriterCreated { .. }) {
                     // The writer may follow a merge of unverified rows.

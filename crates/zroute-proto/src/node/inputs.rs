@@ -371,9 +371,7 @@ impl Node {
             self.record_own_row_request();
         }
         match payload {
-            Payload::Extension(SPACE_SHORTAGE_KIND, _) => {
-                _ = self.with_writer(|writer, cx| writer.expire_hidden_rows(cx))
-            }
+            Payload::Extension(SPACE_SHORTAGE_KIND, _) => self.with_writer(|writer, cx| writer.expire_hidden_rows(cx)),
             Payload::Extension(..) => self.env.counters.skipped_inputs += 1,
             Payload::HeadQuery(nonce) => {
                 if let Some(head) = self.get_own_head() {

@@ -15,6 +15,7 @@ use crate::durations::FLOOD_GRACE;
 use crate::environment::Environment;
 use crate::identity::dots::{Dot, DotRange, DotSet};
 use crate::rejection::{InputError, RejectionReason};
+use crate::storage::{Charge, Excess};
 use crate::timers::{Time, Timer};
 
 /// Ranges that a deferral remembers. A merge that delivers the highest ones delivers the others too.
@@ -226,13 +227,39 @@ impl ReplicaStore {
     pub(crate) fn record_shortage(&mut self, env: &mut Environment) {
         if !self.is_short_of_space(env.now) {
             env.timers.schedule(Timer::Liveness, env.now);
-            env.timers.schedule(Timer::Owner, env.now);
         }
         self.last_shortage_at = Some(env.now);
-        if env.now >= self.next_space_request_at {
-            self.next_space_request_at = env.now + SPACE_REQUEST_INTERVAL;
-            self.replica_events.push_back(ReplicaEvent::SpaceNeeded);
+    }
+
+    /// Returns whether the delete of the hidden rows of `owners` would end `excess`. Their bytes are an estimate.
+    pub(crate) fn can_hidden_rows_end(&self, excess: &Excess, owners: impl IntoIterator<Item = OwnerIndex>) -> bool {
+        let measure = |index| {
+            let (hidden_count, Charge { rows, host_bytes }) =
+                (self.count_hidden_rows(index), self.get_owner_charge(index));
+            let row_bytes = (rows.estimate_table_bytes() + host_bytes) / rows.row_count.max(1);
+            hidden_count * if excess.budget.ends_with("rows") { 1 } else { row_bytes }
+        };
+        owners.into_iter().map(measure).sum::<usize>() >= excess.total.saturating_sub(excess.limit).max(1)
+    }
+
+    /// Asks all owners to delete their hidden rows. For a refused write, it does so only if that ends its `excess`, since a
+    /// removed server that returns loses those rows.
+    pub(crate) fn request_space(&mut self, env: &mut Environment, excess: Option<&Excess>) {
+        if env.now < self.next_space_request_at {
+            return;
         }
+        self.next_space_request_at = env.now + SPACE_REQUEST_INTERVAL;
+        let live_owners = self.iter().filter(|member| member.is_alive()).map(|member| member.index);
+        if excess.is_none_or(|excess| self.can_hidden_rows_end(excess, live_owners)) {
+            self.replica_events.push_back(ReplicaEvent::SpaceNeeded);
+            self.needs_own_space = true;
+            env.timers.schedule(Timer::Owner, env.now);
+        }
+    }
+
+    /// Returns whether [`Self::request_space`] has asked this node's writer since the last call.
+    pub(crate) fn take_space_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_own_space)
     }
 
     pub(crate) fn is_short_of_space(&self, now: Time) -> bool {
@@ -242,6 +269,7 @@ impl ReplicaStore {
     pub(crate) fn report_excess(&mut self, env: &mut Environment, index: OwnerIndex, budget: &str) {
         if budget.starts_with("table") {
             self.record_shortage(env);
+            self.request_space(env, None);
         }
         let error = RejectionReason::OverBudget.with_detail(format!("deferred: over the budget for {budget}"));
         env.reject(Some(self.members[index].id), error, &[]);

@@ -112,6 +112,8 @@ pub(crate) struct ReplicaStore {
     last_shortage_at: Option<Time>,
     /// No [`ReplicaEvent::SpaceNeeded`] is pushed before this time.
     next_space_request_at: Time,
+    /// See [`Self::take_space_request`].
+    needs_own_space: bool,
     refused_members: HashSet<NodeId>,
     /// See [`Node::set_imported_mutes`](crate::Node::set_imported_mutes).
     imported_mutes: Vec<String>,
@@ -175,6 +177,7 @@ impl ReplicaStore {
             own_revision: 0,
             last_shortage_at: None,
             next_space_request_at: Time::ZERO,
+            needs_own_space: false,
             refused_members: HashSet::default(),
             imported_mutes: Vec::new(),
             saved_state,

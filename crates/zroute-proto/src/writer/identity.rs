@@ -46,6 +46,8 @@ pub(super) struct Identity {
     pub must_drain_writes: bool,
     /// The process has started with an empty data directory and no table, and has not been fresh.
     pub is_first_start: bool,
+    /// The writers whose removal a purge has requested, until the table is fresh.
+    purged_writers: Vec<WriterId>,
     /// Its log or its table had a dot of the name.
     pub has_started_with_dots: bool,
     /// See [`Checkpoint::directory_start`](crate::log::Checkpoint::directory_start).
@@ -208,12 +210,12 @@ impl LocalWriter {
 
     /// Returns whether a merge, a repair or a new writer waits for the planned changes.
     pub(super) fn is_awaiting_drained_writes(&self, now: Time) -> bool {
-        let Identity { has_ended, repairs, withdrawn_rows, hidden_rows_expire_at, .. } = &self.identity;
+        let Identity { has_ended, repairs, withdrawn_rows, .. } = &self.identity;
         *has_ended
             || !repairs.is_empty()
             || self.identity.needs_replacement_marker
             || withdrawn_rows.is_some()
-            || hidden_rows_expire_at.is_some_and(|time| time <= now)
+            || self.are_hidden_rows_due(now)
             || self.recovery.is_merge_due(now)
     }
 
@@ -223,10 +225,11 @@ impl LocalWriter {
             return false;
         }
         self.identity.is_first_start &= !cx.state.is_fresh();
+        self.identity.purged_writers.retain(|_| !cx.state.is_fresh());
         self.announce_data_directory(cx);
         self.advance_retirement(cx);
         self.schedule_merge(cx);
-        if cx.replicas.is_short_of_space(cx.env.now) {
+        if cx.replicas.take_space_request() {
             self.expire_hidden_rows(cx);
         }
         self.identity.hidden_rows_expire_at.inspect(|time| cx.env.timers.schedule(Timer::Owner, *time));
@@ -261,12 +264,27 @@ impl LocalWriter {
             removal.and_then(|removal| removal.iter_hidden_dots().next()).map(|_| expires_at);
     }
 
-    /// Deletes the hidden rows before any further write, since their space is needed. Returns whether there may be any.
-    pub(crate) fn expire_hidden_rows(&mut self, cx: &mut Context<'_>) -> bool {
-        let Some(expires_at) = &mut self.identity.hidden_rows_expire_at else { return false };
-        *expires_at = cx.env.now;
+    /// Deletes the hidden rows before any further write, since their space is needed.
+    pub(crate) fn expire_hidden_rows(&mut self, cx: &mut Context<'_>) {
+        self.identity.hidden_rows_expire_at.iter_mut().for_each(|time| *time = cx.env.now);
         cx.env.timers.schedule(Timer::Owner, cx.env.now);
-        true
+    }
+
+    pub(super) fn are_hidden_rows_due(&self, now: Time) -> bool {
+        self.identity.hidden_rows_expire_at.is_some_and(|time| time <= now)
+    }
+
+    /// Restores the writers that a peer has purged if this start has recovered any, since not all peers have.
+    pub(super) fn restore_purged_writers(&mut self, cx: &mut Context<'_>) {
+        let (history, ids) = (&cx.replicas[cx.env.own_index].replica.history, &mut self.identity.purged_writers);
+        if ids.iter().any(|id| history.get_seen().has_writer(*id))
+            && let Some(mut removal) = history.get_removal().cloned()
+        {
+            removal.restore_writers(|id| ids.contains(&id));
+            ids.clear();
+            cx.replicas.join_removal(cx.env, cx.env.own_index, &removal);
+            self.writer_events.push_back(WriterEvent::RemovalChanged);
+        }
     }
 
     /// Like verdicts, repairs do not wait long for the disk.
@@ -343,6 +361,9 @@ impl LocalWriter {
         } else {
             OwnerRole::Unknown
         };
+        if !removal.is_active() {
+            self.identity.purged_writers.extend(removal.iter_new_requests(&own));
+        }
         let mut received = own.clone();
         received.join(removal);
         if !own.join_as_owner(removal, role) {
@@ -358,6 +379,7 @@ impl LocalWriter {
         let table_id = cx.replicas.get_process_stamp().table_id;
         own.restore_writers(|id| lineage.find_record(id).is_some_and(|record| record.table_id == table_id));
         cx.replicas.join_removal(cx.env, cx.env.own_index, &own);
+        self.restore_purged_writers(cx);
         self.schedule_hidden_row_expiry(cx);
         self.log.needs_checkpoint |= cx.state.get_phase() != Phase::Joining;
         cx.env.timers.schedule(Timer::Owner, cx.env.now);

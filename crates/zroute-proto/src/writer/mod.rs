@@ -119,8 +119,8 @@ pub(crate) enum WriterEvent {
     RecoveryAnswered,
     /// A merge has added changes of a peer to this node's rows.
     Merged,
-    /// The removal of this node's name has retired writers.
-    Retired,
+    /// The removal of this node's name has retired or restored writers.
+    RemovalChanged,
 }
 
 #[derive(Debug, Default)]

@@ -216,7 +216,9 @@ impl LocalWriter {
             };
             match self.admit_write(cx, &plan, &mut queued) {
                 Ok(()) => self.accept_plan(cx, queued, plan),
-                Err(WriteError::OverQuota(_)) if self.expire_hidden_rows(cx) => return self.queue.push_front(queued),
+                Err(WriteError::OverQuota(_)) if self.are_hidden_rows_due(cx.env.now) => {
+                    return self.queue.push_front(queued);
+                }
                 Err(error) => self.refuse_write(cx, &queued, error),
             }
         }
@@ -527,7 +529,13 @@ impl LocalWriter {
         } else {
             (Role::StoppingOwner, cx.replicas.reserve_unused_shares(cx.env, budget))
         };
-        if let Some(Excess { budget, total, limit }) = cx.replicas.find_current_excess(quota_budget, role, added) {
+        if let Some(excess) = cx.replicas.find_current_excess(quota_budget, role, added) {
+            let Excess { budget, total, limit } = excess;
+            if cx.replicas.can_hidden_rows_end(&excess, [cx.env.own_index]) {
+                self.expire_hidden_rows(cx);
+            } else if budget.starts_with("table") {
+                cx.replicas.request_space(cx.env, Some(&excess));
+            }
             if budget.starts_with("table") {
                 cx.replicas.record_shortage(cx.env);
             }

@@ -344,6 +344,7 @@ impl LocalWriter {
             self.identity.repairs = repairs;
         }
         self.mark_merged_rows_unverified(cx);
+        self.restore_purged_writers(cx);
         self.schedule_hidden_row_expiry(cx);
         self.end_writer(cx, false);
         self.writer_events.push_back(WriterEvent::Merged);

@@ -105,7 +105,7 @@ impl LocalWriter {
         tracing::info!(writer_count, "retired the earliest writers of this node name");
         self.recovery.merge_count += 1;
         self.end_writer(cx, false);
-        self.writer_events.extend([WriterEvent::Merged, WriterEvent::Retired]);
+        self.writer_events.extend([WriterEvent::Merged, WriterEvent::RemovalChanged]);
     }
 }
 

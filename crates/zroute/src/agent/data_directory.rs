@@ -38,6 +38,9 @@ struct StateFile<T> {
     /// The birth time of the file, if its file system records one. No program can set it, so a copy has another.
     #[serde(default)]
     birth_time: Option<SystemTime>,
+    /// Its writer gives each file equal change and modification times, which releases up to 0.4.0 did not.
+    #[serde(default)]
+    has_equal_times: bool,
     content: T,
 }
 
@@ -188,6 +191,7 @@ impl DataDirectory {
     pub(super) fn is_log_replaced(&self) -> bool {
         let metadata = self.get_file_path(LOG_FILE).metadata();
         metadata.is_ok_and(|file| (file.ctime(), file.ctime_nsec()) != (file.mtime(), file.mtime_nsec()))
+            && matches!(self.load_state_file::<Contacts>(CONTACTS_FILE), Ok(Some(file)) if file.has_equal_times)
     }
 
     /// Durably replaces [`CONTACTS_FILE`]. After a failure, the file does not wrongly describe a fleet of one.
@@ -224,7 +228,12 @@ impl DataDirectory {
 
     /// Overwrites an existing state file, which needs no space on a full disk. It is neither atomic nor durable.
     pub(super) fn overwrite_state(&self, file_name: &str, content: &impl Serialize) -> io::Result<()> {
-        let bytes = serde_json::to_vec(&StateFile { format: STATE_FORMAT_VERSION, birth_time: None, content })?;
+        let bytes = serde_json::to_vec(&StateFile {
+            format: STATE_FORMAT_VERSION,
+            birth_time: None,
+            has_equal_times: true,
+            content,
+        })?;
         let mut file = OpenOptions::new().write(true).open(self.get_file_path(file_name))?;
         file.write_all(&bytes)?;
         file.set_len(bytes.len() as u64)
@@ -273,6 +282,7 @@ impl DataDirectory {
         staged.file.write_all(&serde_json::to_vec(&StateFile {
             format: STATE_FORMAT_VERSION,
             birth_time,
+            has_equal_times: true,
             content,
         })?)?;
         staged.commit().map(drop)
