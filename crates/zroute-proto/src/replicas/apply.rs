@@ -421,11 +421,12 @@ impl ReplicaStore {
         self.publish_history(env, index);
         self.check_deferral(env, index);
         let member = &self.members[index];
-        if (was_awaiting_catch_up && !member.is_awaiting_catch_up())
-            || matches!(member.confirmation, Confirmation::Answered { .. })
-        {
+        let has_caught_up = was_awaiting_catch_up && !member.is_awaiting_catch_up();
+        if has_caught_up || matches!(member.confirmation, Confirmation::Answered { .. }) {
             // Lookups must not see a newly routable owner before its rows.
-            self.store.table.commit();
+            if has_caught_up || member.covers_answer(None) {
+                self.store.table.commit();
+            }
             self.check_confirmation(env, index);
             self.update_visibility(env, index);
         }

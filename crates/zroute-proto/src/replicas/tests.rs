@@ -45,6 +45,18 @@ fn owner_is_routed_only_once_the_replica_covers_its_answer() {
     assert_eq!(get_answer(&fixture, index), (OwnerVisibility::Routable, 0));
 }
 
+/// After a heal, most transactions are of such owners.
+#[test]
+fn transaction_that_does_not_complete_its_owners_answer_shares_its_commit() {
+    let (Fixture { mut env, mut replicas, .. }, index) = create_answered_owner();
+    for (offset, expected) in [(1, 1), (2, 2), (0, 0)] {
+        replicas.queue_transaction(&mut env, index, create_transaction(offset), Class::Live);
+        assert!(replicas.apply_next_live(&mut env));
+        assert_eq!(replicas.get_table().count_uncommitted_records(), expected, "after offset {offset}");
+    }
+    assert_eq!(replicas[index].confirmation, Confirmation::Confirmed);
+}
+
 /// K1072.
 #[test]
 fn transaction_without_memory_to_wait_in_is_fetched_and_does_not_mask_its_owner() {

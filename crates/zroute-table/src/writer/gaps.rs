@@ -33,6 +33,8 @@ pub(super) struct Gaps {
     pub(super) owners: BTreeSet<u16>,
     /// A gap has closed since the last [`Writer::release_closed_gaps`].
     has_closed_gap: bool,
+    /// The owners of those gaps. A late node has a gap for thousands, and closes one in most steps.
+    closed_owners: BTreeSet<u16>,
     /// The listed apps of each owner, and their total number.
     app_hashes: BTreeMap<u16, BTreeSet<u32>>,
     entry_count: usize,
@@ -118,8 +120,9 @@ impl Writer {
     pub fn set_owner_gap(&mut self, owner: OwnerIndex, has_gap: bool) {
         if has_gap {
             self.gaps.owners.insert(owner.0);
-        } else {
-            self.gaps.has_closed_gap |= self.gaps.owners.remove(&owner.0);
+        } else if self.gaps.owners.remove(&owner.0) {
+            self.gaps.has_closed_gap = true;
+            self.gaps.closed_owners.insert(owner.0);
         }
     }
 
@@ -139,12 +142,21 @@ impl Writer {
 
     /// Lets empty answers be fresh again where all gaps have closed. The changes that closed them must be committed.
     pub fn release_closed_gaps(&mut self) {
-        let Gaps { owners, has_closed_gap, app_hashes, entry_count, cached_entries, overflowed_owners, .. } =
-            &mut self.gaps;
+        let Gaps {
+            owners,
+            has_closed_gap,
+            closed_owners,
+            app_hashes,
+            entry_count,
+            cached_entries,
+            overflowed_owners,
+            ..
+        } = &mut self.gaps;
         if !std::mem::take(has_closed_gap) {
             return;
         }
-        let released = BTreeMap::from_iter(app_hashes.extract_if(.., |owner, _| !owners.contains(owner)));
+        let closed_owners = std::mem::take(closed_owners).into_iter().filter(|owner| !owners.contains(owner));
+        let released = BTreeMap::from_iter(closed_owners.filter_map(|owner| app_hashes.remove_entry(&owner)));
         if !released.is_empty() {
             cached_entries.retain(|&entry| !released.contains_key(&decode_gap_entry(entry).1));
         }
@@ -286,6 +298,7 @@ impl Writer {
         list.load_entries(words)?.iter().for_each(|entry| _ = gaps.insert_entry(entry));
         gaps.overflowed_owners.extend(self.iter_owners().filter(|_| list.covers_all_apps).map(|owner| owner.index.0));
         // The removal of an owner closes its gap.
+        gaps.closed_owners = gaps.app_hashes.keys().copied().collect();
         let owners = gaps.app_hashes.keys().chain(&gaps.overflowed_owners).copied();
         gaps.owners = owners.filter(|&owner| self.rows.has_owner(OwnerIndex(owner))).collect();
         Ok(gaps)
