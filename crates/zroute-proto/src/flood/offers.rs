@@ -26,6 +26,8 @@ pub(super) const OFFER_DELAY: Duration = millis(100);
 const STALL_TIMEOUT: Duration = millis(350);
 /// The same for an offer from a backup uplink while the parent is heard. The parent then has a backup path of its own.
 const PARENT_STALL_TIMEOUT: Duration = millis(1200);
+/// Both grow by the node's own lateness, up to this. Its path is then probably as late, and a request would only add a copy.
+const MAX_STALL_SLACK: Duration = millis(1000);
 /// Requests outstanding at one neighbor in the region. The own path delivers the items again if it was only slow.
 const MAX_LOCAL_REQUESTS: usize = 32;
 /// After this time a requested item may be requested from another neighbor, also if the first is still responsive.
@@ -200,7 +202,8 @@ impl Flooder {
     pub(crate) fn request_offered_items(&mut self, cx: &mut Context<'_>) {
         let (now, links) = (cx.env.now, &*cx.links);
         let (offers, seen) = (&mut self.offers, &self.seen);
-        let has_parent = links.iter_links().any(|link| link.is_bulk_parent && now < link.last_heard_at + STALL_TIMEOUT);
+        let stall_timeout = STALL_TIMEOUT + links.get_own_lateness().min(MAX_STALL_SLACK);
+        let has_parent = links.iter_links().any(|link| link.is_bulk_parent && now < link.last_heard_at + stall_timeout);
         let parent_failed_at = find_parent_failure_time(now, links).unwrap_or(NEVER);
         let (mut requests, mut deadline) = (BTreeMap::<ConnectionId, Vec<ItemId>>::new(), NEVER);
         offers.requested.retain(|_, request| now < request.sent_at + REQUEST_TIMEOUT);
@@ -216,7 +219,7 @@ impl Flooder {
                 && link.is_some_and(|link| !link.is_bulk_parent && link.get_direction() == Some(Direction::Up));
             let stalled_at = match is_supplier(links, connection) {
                 true => received_at,
-                false => received_at.min(parent_failed_at).max(offers.progress_at) + STALL_TIMEOUT + rtt,
+                false => received_at.min(parent_failed_at).max(offers.progress_at) + stall_timeout + rtt,
             };
             deadline = deadline.min(stalled_at);
             let due_at =

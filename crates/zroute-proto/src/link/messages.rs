@@ -2,6 +2,8 @@
 //!
 //! A correct peer stays far below them. The README lists all budgets.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::LinkSet;
@@ -67,6 +69,10 @@ impl LinkSet {
         self.outbox.push(OutgoingMessage { connection, channel, encoded, is_relayed });
     }
 
+    pub(crate) fn get_own_lateness(&self) -> Duration {
+        self.lateness.get_peak()
+    }
+
     /// Passes a message to the transport, which would otherwise take the lateness of both ends for a queue on the path.
     pub(crate) fn transmit_message(
         &self,
@@ -76,7 +82,7 @@ impl LinkSet {
         encoded: Bytes,
     ) {
         if let Some(link) = self.links.get(&connection) {
-            network.set_scheduling_delay(connection, self.lateness.get_peak() + link.lateness.get_lateness());
+            network.set_scheduling_delay(connection, self.get_own_lateness() + link.lateness.get_lateness());
         }
         network.send_message(connection, channel, encoded);
     }

@@ -12,10 +12,13 @@ use crate::timers::{Time, millis};
 const MIN_LIVE_ROWS: usize = 16;
 /// Earlier rows count for about this long.
 const TIME_CONSTANT: Duration = millis(1000);
+/// Those within the limit count for about this long. A steady client collects changes while a write is slow, as during a burst.
+const STEADY_TIME_CONSTANT: Duration = millis(5000);
 
 #[derive(Debug, Default)]
 pub(super) struct BurstDetector {
     recent_row_count: f32,
+    steady_row_count: f32,
     updated_at: Time,
 }
 
@@ -24,9 +27,13 @@ impl BurstDetector {
     pub(super) fn record_transaction(&mut self, now: Time, change_count: usize) -> usize {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.recent_row_count /= 1.0 + elapsed.div_duration_f32(TIME_CONSTANT);
-        let max_row_count = MIN_LIVE_ROWS.max(self.recent_row_count as usize);
+        self.steady_row_count /= 1.0 + elapsed.div_duration_f32(STEADY_TIME_CONSTANT);
+        let max_row_count = MIN_LIVE_ROWS.max(self.recent_row_count.max(self.steady_row_count) as usize);
         // One large write makes no steady stream.
         self.recent_row_count += change_count.min(max_row_count) as f32;
+        if change_count <= max_row_count {
+            self.steady_row_count += change_count as f32;
+        }
         max_row_count
     }
 }
@@ -47,6 +54,15 @@ mod tests {
     fn batches_of_a_steady_stream_become_live() {
         assert_eq!(list_live_flags(50, 50).iter().position(|is_live| *is_live), Some(3));
         assert_eq!(list_live_flags(50, 400)[6..], [true; 4]);
+    }
+
+    /// K1071.
+    #[test]
+    fn changes_that_a_steady_client_has_collected_during_a_slow_write_are_live() {
+        let mut detector = BurstDetector::default();
+        (0..1000).for_each(|index| _ = detector.record_transaction(millis(20 * index), 1));
+        assert!(detector.record_transaction(millis(22_000), 8000) < 8000);
+        assert!(detector.record_transaction(millis(22_050), 100) >= 100);
     }
 
     #[test]

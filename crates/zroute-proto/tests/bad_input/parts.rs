@@ -186,6 +186,19 @@ fn offered_parts_are_requested_once_and_only_after_the_primary_path_stalls() {
     assert_eq!(take_requests(&mut fixture), [(HEALTHY, Message::BulkRequest(list_item_ids(&parts[2..])))]);
 }
 
+/// K1071.
+#[test]
+fn late_node_waits_longer_before_it_requests_offered_parts() {
+    let (mut fixture, parts) = (Fixture::start(), create_parts(1));
+    fixture.now += std::time::Duration::from_millis(600);
+    fixture.run_for(0);
+    fixture.send_message(HEALTHY, &Message::BulkOffer(list_item_ids(&parts)));
+    fixture.run_for(450);
+    assert_eq!(take_requests(&mut fixture), []);
+    fixture.run_for(1500);
+    assert_eq!(take_requests(&mut fixture), [(HEALTHY, Message::BulkRequest(list_item_ids(&parts)))]);
+}
+
 #[test]
 fn endless_offers_of_one_neighbor_do_not_block_those_of_another() {
     // 100 offers exceed only the limit on outstanding requests. 70,000 also exceed the limit on stored offers.
