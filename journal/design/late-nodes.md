@@ -81,6 +81,7 @@ Simulated: `heal --nodes 48 --region-nodes 24 --other-regions 8 --rows 2000 --ra
 - A parent that fails during a catch-up is left after about 620 ms instead of 170 ms.
 - A neighbor that has just reported lateness and then fails is left after 850 ms instead of 700 ms, or up to 1.5 s by a node that is late itself. The first version waited 1.5 s everywhere, which is longer than the replay.
   It is replaced after up to 3 s instead of 1.5 s. Deaths follow heartbeats, and take as long as before.
+- A model that tested the first version found that a stall of 0.6 s doubles the time of the next failover, and that killing all hubs after a stall masks healthy owners. That was not repeated with the 850 ms.
 - A starved node finds a last path later, since it dials about once a second.
 - Where only the hubs lack CPU time, the surplus links had spread their work. In the simulator such a heal takes up to 13% longer.
 
