@@ -6,7 +6,7 @@
 
 **Cause.** Only removals during a gap made an answer stale.
 
-**Fix.** A conflict that begins after an owner has added a host during its gap marks the host index as incomplete, until that gap closes.
+**Fix.** A conflict that begins after an owner has added a host during its gap marks the host index as incomplete, until that gap closes. [K1313](../followers/k1313-hosts-stay-stale.md) narrowed that.
 
 **Cost.** Meanwhile all answers but exact matches are stale. A flag in the one entry would need a list of such hosts for each owner, for a rare event.
 

@@ -347,6 +347,25 @@ fn conflict_that_begins_in_a_gap_is_stale_until_the_gap_closes() {
     }
 }
 
+/// K1313.
+#[test]
+fn open_gap_makes_no_answer_stale_for_a_conflict_of_other_owners_or_one_that_has_ended() {
+    let (mut writer, reader, owners) = create_anonymous_table(3, 1);
+    write_hosts(&mut writer, owners[1], "a", "shop", &["*.test", "first.test", "second.test"]);
+    writer.set_owner_gap(owners[0], true);
+    write_hosts(&mut writer, owners[0], "b", "blog", &["blog.test"]);
+    writer.commit();
+    write_hosts(&mut writer, owners[2], "c", "store", &["first.test"]);
+    writer.commit();
+    assert_eq!(describe_answer(&reader, "other.test"), "shop");
+    write_hosts(&mut writer, owners[0], "d", "blog", &["second.test"]);
+    writer.commit();
+    assert_eq!(describe_answer(&reader, "other.test"), "stale shop");
+    write_hosts(&mut writer, owners[1], "a", "shop", &["*.test", "first.test"]);
+    writer.commit();
+    assert_eq!(describe_answer(&reader, "other.test"), "shop");
+}
+
 /// K1021.
 #[test]
 fn host_that_loses_its_row_in_a_gap_keeps_its_app_as_a_stale_answer() {

@@ -77,8 +77,10 @@ pub(crate) struct ApiState {
     wait_permits: Arc<Semaphore>,
     submission_queue: submission_queue::SubmissionQueue,
     stop_order: stop_order::StopOrder,
-    /// A revert that has conflicted with another write holds it exclusively, which delays new writes.
+    /// A revert holds it exclusively during its checks and after a conflict with another write, which delays new writes.
     revert_lock: RwLock<()>,
+    /// Notified by each write before it waits for `revert_lock`.
+    write_arrivals: tokio::sync::watch::Sender<()>,
     follower_permits: Arc<Semaphore>,
     fetch_pacer: followers::FetchPacer,
     sample_permits: Semaphore,
@@ -104,6 +106,7 @@ impl ApiState {
             submission_queue: Default::default(),
             stop_order: Default::default(),
             revert_lock: RwLock::default(),
+            write_arrivals: tokio::sync::watch::Sender::new(()),
             follower_permits: Semaphore::new(followers::MAX_FOLLOWERS).into(),
             fetch_pacer: Default::default(),
             sample_permits: Semaphore::new(watch::top::MAX_CONCURRENT_SAMPLES),

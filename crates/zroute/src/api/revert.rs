@@ -1,6 +1,6 @@
 //! `POST /v1/revert`: an ordinary write whose changes come from this node's own history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout};
 use zroute_client::{Revert, RevertResult, RevertedRow};
 use zroute_proto::{
-    Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, PassedChecks, Write, WriteOptions,
+    Actor, ChangeSet, ChangeSetBuilder, HistoryChange, HistoryEntries, HistoryEntry, Write, WriteOptions,
 };
 use zroute_table::Row;
 
@@ -26,7 +26,7 @@ use super::submission_queue::WriteScope;
 use super::write_client::{OrderHeader, WriteClient, WriteHeaders, WriteParameters, parse_actor};
 use super::writes::{CONCURRENT_WRITE_CODE, run_with_guard, submit_write};
 use crate::agent::{Agent, Frame, OwnSnapshot};
-use crate::health::{AdvanceCheck, run_advance_checks};
+use crate::health::{AdvanceCheck, run_advance_checks, select_passed_checks};
 
 const MAX_LISTED_CHANGES: usize = 1000;
 /// After a conflict with another write, a revert is planned again for this long.
@@ -35,6 +35,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest time for which those attempts delay a new write, which could otherwise conflict with each of them.
 /// The probes of remote clients add to it.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(250);
+/// The part of [`MAX_WRITE_DELAY`] for which the checks of a revert continue after another write has arrived.
+const MAX_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 enum Target {
@@ -152,13 +154,14 @@ impl Suffix {
             change_count: rows.len() as u64,
             changes: changes.collect(),
         };
-        let started_rows = rows.values().filter_map(|[earlier, current]| {
-            earlier.filter(|earlier| {
+        let checks = rows.values().filter_map(|[earlier, current]| {
+            let started_row = earlier.filter(|earlier| {
                 get_running_instance(*earlier)
                     .is_some_and(|instance| current.and_then(get_running_instance) != Some(instance))
-            })
+            })?;
+            AdvanceCheck::new(&started_row, current.map(|row| row.version))
         });
-        Ok((change_set, started_rows.filter_map(|row| AdvanceCheck::new(&row)).collect(), result))
+        Ok((change_set, checks.collect(), result))
     }
 }
 
@@ -199,8 +202,8 @@ pub(super) async fn revert_rows(
 ) -> ApiResult<Json<RevertResult>> {
     api.agent.check_ready()?;
     let (target, is_dry_run) = parse_request(&api.body_budget.read_body(&api.agent, body).await?.bytes)?;
-    let passed_checks = OnceCell::new();
-    let attempt = || attempt_revert(&api, &client, target, is_dry_run, &passed_checks);
+    let (passed_checks, write_arrivals) = (OnceCell::new(), api.write_arrivals.subscribe());
+    let attempt = || attempt_revert(&api, &client, target, is_dry_run, &passed_checks, &write_arrivals);
     let is_conflict = |result: &ApiResult<_>| result.as_ref().is_err_and(|error| error.code == CONCURRENT_WRITE_CODE);
     let (mut result, deadline) = (attempt().await, Instant::now() + RETRY_TIMEOUT);
     while is_conflict(&result) && Instant::now() < deadline {
@@ -229,7 +232,8 @@ async fn attempt_revert(
     client: &WriteClient,
     target: Target,
     is_dry_run: bool,
-    passed_checks: &OnceCell<Arc<PassedChecks>>,
+    passed_checks: &OnceCell<HashSet<AdvanceCheck>>,
+    write_arrivals: &watch::Receiver<()>,
 ) -> ApiResult<Json<RevertResult>> {
     let (permit, agent) = (api.revert_permits.acquire_permit().await?, api.agent.clone());
     let version = if let Target::Version(version) = target { Some(version) } else { None };
@@ -243,13 +247,28 @@ async fn attempt_revert(
     if is_dry_run {
         return Ok(Json(result));
     }
-    if !checks.is_empty() {
-        let passed_checks =
-            Arc::downgrade(passed_checks.get_or_init(|| async { run_advance_checks(checks).await.into() }).await);
-        api.agent.add_passed_checks(passed_checks).await?;
-    }
-    let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
-    let client = client.clone().with_options(options);
-    let Json(written) = submit_write(api, &client, Write::Changes(changes), Some(permit)).await?;
+    // A write that arrives during the checks waits for the commit, since another plan would undo it.
+    let needs_checks = !checks.is_empty() && !passed_checks.initialized();
+    let guard = if needs_checks { timeout(RETRY_INTERVAL, api.revert_lock.write()).await.ok() } else { None };
+    let commit = async {
+        let mut valid_passes = None;
+        if !checks.is_empty() {
+            let run_checks =
+                || run_advance_checks(checks.clone(), sleep_after_write(write_arrivals.clone(), MAX_CHECK_DELAY));
+            let passes = select_passed_checks(&checks, passed_checks.get_or_init(run_checks).await);
+            api.agent.add_passed_checks(Arc::downgrade(valid_passes.insert(Arc::new(passes)))).await?;
+        }
+        let _lease_token = api.agent.renew_leases(changes.clone(), None).await?;
+        let client = client.clone().with_options(options);
+        submit_write(api, &client, Write::Changes(changes), Some(permit)).await
+    };
+    let Json(written) =
+        run_with_guard(commit, guard, sleep_after_write(write_arrivals.clone(), MAX_WRITE_DELAY)).await?;
     Ok(Json(RevertResult { version: written.version, dry_run: false, ..result }))
+}
+
+/// Waits until `write_arrivals` has reported a write, and then for `delay`.
+async fn sleep_after_write(mut write_arrivals: watch::Receiver<()>, delay: Duration) {
+    let _ = write_arrivals.changed().await;
+    sleep(delay).await;
 }

@@ -197,6 +197,7 @@ pub(super) async fn submit_write(
     };
     let is_revert = options.expected_state.is_some();
     if !is_revert {
+        api.write_arrivals.send_replace(());
         drop(api.revert_lock.read().await);
     }
     let scope = if is_revert { WriteScope::All } else { WriteScope::from(&write) };

@@ -1,44 +1,29 @@
-//! What a follower's table records of its fleet, in the table's state.
+//! What a follower's table records of its fleet.
+//!
+//! The table's state names the cluster. A follower of 0.4.0 discards a table whose state differs in any byte, so the
+//! fingerprints of the upstream's cluster keys are in the state of each owner, which that release does not read.
 
-use zroute_table::{CapacityError, Writer};
+use zroute_table::Writer;
 
-/// Marks a table as a follower's, in this format.
-const STATE_PREFIX: &str = "follower 1 ";
+const FINGERPRINT_SEPARATOR: &str = " ";
 
-pub(super) struct FleetIdentity {
-    pub(super) cluster: String,
-    /// The fingerprints of the last upstream's cluster keys. An upstream of 0.4.0 sends none.
-    key_fingerprints: Vec<String>,
+/// Returns the state of a table that a follower of `cluster` has written.
+pub(super) fn encode_table_state(cluster: &str) -> Vec<u8> {
+    format!("follower 1 {cluster}").into_bytes()
 }
 
-impl FleetIdentity {
-    pub(super) fn new(cluster: &str) -> Self {
-        Self { cluster: cluster.to_owned(), key_fingerprints: Vec::new() }
-    }
+/// Returns whether `table` has one of `key_fingerprints`. An upstream of 0.4.0 sends none.
+pub(super) fn has_any_fingerprint(table: &Writer, key_fingerprints: &[String]) -> bool {
+    let states = table.iter_owners().filter_map(|owner| str::from_utf8(table.get_owner_state(owner.index)).ok());
+    let mut stored = states.flat_map(|state| state.split_terminator(FINGERPRINT_SEPARATOR));
+    stored.any(|stored| key_fingerprints.iter().any(|fingerprint| fingerprint == stored))
+}
 
-    /// Returns `None` unless a follower of `cluster` has written `table`.
-    pub(super) fn load(table: &Writer, cluster: &str) -> Option<Self> {
-        let mut words = str::from_utf8(table.get_table_state()).ok()?.strip_prefix(STATE_PREFIX)?.split(' ');
-        (words.next()? == cluster)
-            .then(|| Self { key_fingerprints: words.map(str::to_owned).collect(), ..Self::new(cluster) })
-    }
-
-    pub(super) fn save(&self, table: &mut Writer) -> Result<(), CapacityError> {
-        let words = [std::slice::from_ref(&self.cluster), &self.key_fingerprints].concat();
-        table.set_table_state(format!("{STATE_PREFIX}{}", words.join(" ")).as_bytes())
-    }
-
-    pub(super) fn shares_key_with(&self, key_fingerprints: &[String]) -> bool {
-        key_fingerprints.iter().any(|fingerprint| self.key_fingerprints.contains(fingerprint))
-    }
-
-    /// A table without space keeps the previous fingerprints until a later call.
-    pub(super) fn update_keys(&mut self, table: &mut Writer, key_fingerprints: Vec<String>) {
-        if key_fingerprints != self.key_fingerprints {
-            let updated = Self { key_fingerprints, ..Self::new(&self.cluster) };
-            if updated.save(table).is_ok() {
-                *self = updated;
-            }
-        }
+/// Replaces the stored fingerprints. An owner without space keeps the previous ones until a later call.
+pub(super) fn store_fingerprints(table: &mut Writer, key_fingerprints: &[String]) {
+    let state = key_fingerprints.join(FINGERPRINT_SEPARATOR).into_bytes();
+    let indexes = table.iter_owners().map(|owner| owner.index);
+    for index in Vec::from_iter(indexes.filter(|&index| table.get_owner_state(index) != state)) {
+        let _ = table.set_owner_state(index, &state);
     }
 }

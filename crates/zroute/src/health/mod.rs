@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zroute_proto::{CheckFailure, CheckTask, CheckUpdate};
 
-pub(crate) use self::advance_checks::{AdvanceCheck, run_advance_checks};
+pub(crate) use self::advance_checks::{AdvanceCheck, run_advance_checks, select_passed_checks};
 use self::damping::Damper;
 use self::probe::run_probe;
 use self::ready_queue::ReadyQueue;

@@ -94,9 +94,12 @@ pub(super) struct Hosts {
     retained_byte_count: usize,
     /// The owners with a gap of which some claim is not retained, after a restart or above [`MAX_RETAINED_BYTES`].
     unretained_owners: BTreeSet<u16>,
-    /// The owners that have added a claim during their gap. A missing change may remove another app's claim on that host.
+    /// The owners that have added a claim during their gap, until the index has it. A missing change may remove another
+    /// app's claim on that host.
     pub(super) claiming_gap_owners: BTreeSet<u16>,
-    /// Those of them during whose gap a conflict has begun.
+    /// The keys of the current conflicts that such a claim may have begun.
+    uncertain_hosts: BTreeSet<Box<[u8]>>,
+    /// The owners of those claims. It is empty exactly if `uncertain_hosts` is.
     uncertain_owners: BTreeSet<u16>,
 }
 
@@ -129,6 +132,9 @@ impl Hosts {
         let was_incomplete = self.is_incomplete();
         for owners in [&mut self.unretained_owners, &mut self.claiming_gap_owners, &mut self.uncertain_owners] {
             owners.retain(|owner| gap_owners.contains(owner));
+        }
+        if self.uncertain_owners.is_empty() {
+            self.uncertain_hosts.clear();
         }
         let released = self.retained_claims.extract_if(.., |owner, _| !gap_owners.contains(owner));
         let released = Vec::from_iter(released.flat_map(|(_, claims)| claims));
@@ -239,14 +245,27 @@ impl Hosts {
                 app_changes.extend((deltas != Deltas::default()).then_some((same_app[0].app, deltas)));
             }
             if !app_changes.is_empty() {
-                self.entries.update_host(heap, same_host[0].key, &app_changes, |heap| {
+                let key = same_host[0].key;
+                self.entries.update_host(heap, key, &app_changes, |heap| {
                     self.has_interim_conflict |= !self.backlog.removals.is_empty();
                     self.uncertain_owners.extend(&self.claiming_gap_owners);
+                    self.uncertain_hosts.extend((!self.claiming_gap_owners.is_empty()).then(|| key.into()));
                     if self.has_interim_conflict || !self.uncertain_owners.is_empty() {
                         publish_incompleteness(heap, true);
                     }
                 });
+                if self.uncertain_hosts.contains(key)
+                    && !self.entries.find_entry(heap, key).is_some_and(|entry| entry.header.is_conflict())
+                {
+                    self.uncertain_hosts.remove(key);
+                }
             }
+        }
+        if self.uncertain_hosts.is_empty() {
+            self.uncertain_owners.clear();
+        }
+        if self.backlog.is_empty() {
+            self.claiming_gap_owners.clear();
         }
         self.has_interim_conflict &= !self.backlog.removals.is_empty();
         publish_incompleteness(heap, self.is_incomplete());

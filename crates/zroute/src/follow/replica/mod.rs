@@ -19,7 +19,7 @@ use zroute_table::{CapacityError, OwnerVisibility, Reader, STALE_TIMEOUT, Writer
 
 use self::verification::Verification;
 use super::fetched_rows::{FetchedRows, iter_stored_statuses};
-use super::fleet::FleetIdentity;
+use super::fleet::{encode_table_state, store_fingerprints};
 use super::owner_rows::OwnerRows;
 use super::wire::{Extension, Head, Hello, Message, OwnerFlags, Request, RowUpdate, group_known_rows, validate_name};
 
@@ -69,7 +69,7 @@ impl PendingOwner {
 
 pub(crate) struct Replica {
     table: Writer,
-    fleet: FleetIdentity,
+    cluster: String,
     owners: HashMap<NodeId, Owner>,
     pending: HashMap<NodeId, PendingOwner>,
     /// Owners that were fetched during a gap. The table cannot list the apps that had lost a route in it.
@@ -79,6 +79,8 @@ pub(crate) struct Replica {
     verification: Verification,
     /// The time of the last pong that came before it had expired, or else the start.
     fresh_time: Duration,
+    /// The last `fresh_time` of a connection that had completed its first fetches.
+    caught_up_time: Duration,
     hello_time: Duration,
     requests: Vec<Request>,
     is_published: bool,
@@ -89,7 +91,7 @@ impl Replica {
     /// Continues in the table that a follower of `cluster` has left at `path`, and otherwise creates one.
     pub(crate) fn open(path: &Path, cluster: &str, now: Duration) -> anyhow::Result<Self> {
         match Writer::reopen(path) {
-            Ok(table) if FleetIdentity::load(&table, cluster).is_some() => {
+            Ok(table) if table.get_table_state() == encode_table_state(cluster) => {
                 return Self::new(table, cluster, now);
             }
             Ok(_) => tracing::info!("starting without the previous table, which is an agent's or of another cluster"),
@@ -107,8 +109,7 @@ impl Replica {
             // A table on a disk would turn fresh when the uptime reaches that of its last renewal.
             table.expire_freshness();
         }
-        let fleet = FleetIdentity::load(&table, cluster).unwrap_or_else(|| FleetIdentity::new(cluster));
-        fleet.save(&mut table)?;
+        table.set_table_state(&encode_table_state(cluster))?;
         let owners = table.iter_owners().map(|owner| {
             let rows = OwnerRows::load(&table, owner.index)?;
             let is_verified = table.get_owner_visibility(owner.index) != OwnerVisibility::Hidden;
@@ -118,7 +119,7 @@ impl Replica {
         Ok(Self {
             is_published: !owners.is_empty(),
             table,
-            fleet,
+            cluster: cluster.to_owned(),
             owners,
             pending: HashMap::new(),
             unlisted_gaps: HashSet::new(),
@@ -126,6 +127,7 @@ impl Replica {
             renewal_time: Duration::ZERO,
             verification: Verification::new(now),
             fresh_time: now,
+            caught_up_time: now,
             hello_time: now,
             requests: Vec::new(),
             change_count: 0,
@@ -302,6 +304,10 @@ impl Replica {
         Ok(())
     }
 
+    fn has_requested_fetch(&self) -> bool {
+        self.pending.values().any(|pending| matches!(pending.fetch, Fetch::Requested(..)))
+    }
+
     fn request_fetches(&mut self, now: Duration) {
         Vec::from_iter(self.pending.keys().copied()).into_iter().for_each(|id| self.request_fetch(now, id));
     }
@@ -358,10 +364,13 @@ impl Replica {
     ) -> anyhow::Result<()> {
         if let Some(Extension { key_fingerprints }) = extension {
             key_fingerprints.iter().try_for_each(|fingerprint| validate_name(fingerprint))?;
-            self.fleet.update_keys(&mut self.table, key_fingerprints);
+            store_fingerprints(&mut self.table, &key_fingerprints);
         }
         if now < valid_time + STALE_TIMEOUT {
             self.fresh_time = self.fresh_time.max(valid_time);
+            if self.caught_up_time > self.hello_time || !self.has_requested_fetch() {
+                self.caught_up_time = self.fresh_time;
+            }
         }
         let is_expired =
             |pending: &PendingOwner| matches!(pending.fetch, Fetch::Absent(time) if time + STOP_TIMEOUT <= now);
@@ -381,7 +390,7 @@ impl Replica {
         self.table.renew_freshness_from(self.renewal_time);
         self.request_verification(now);
         if !self.is_published
-            && !self.pending.values().any(|pending| matches!(pending.fetch, Fetch::Requested(..)))
+            && !self.has_requested_fetch()
             && (!self.has_unverified_rows() || self.hello_time + MASK_TIMEOUT <= now)
         {
             self.table.publish().context("cannot publish the table")?;

@@ -389,3 +389,17 @@ fn upstream_whose_pongs_expire_in_transit_is_replaced_and_the_next_one_gets_time
     let get_threshold = |delay| fixture.replica.get_replacement_threshold(fixture.now + delay);
     assert_eq!([STALE_TIMEOUT, MIN_CATCH_UP_TIMEOUT].map(get_threshold), [None, Some(0)]);
 }
+
+/// K1310.
+#[test]
+fn timely_pong_during_the_first_fetch_neither_ends_nor_resets_the_catch_up_timeout() {
+    let mut fixture = Fixture::create_unconnected();
+    for timeout in [1, 1, 2, 4].map(|factor| factor * MIN_CATCH_UP_TIMEOUT) {
+        fixture.replica.handle_hello(fixture.now, create_hello([create_head(1)])).unwrap();
+        let deadline = fixture.now + timeout;
+        fixture.advance(REFETCH_INTERVAL);
+        let is_slow = |now| fixture.replica.is_upstream_slow(now);
+        assert_eq!([deadline - REFETCH_INTERVAL, deadline].map(is_slow), [false, true]);
+        fixture.now = deadline;
+    }
+}

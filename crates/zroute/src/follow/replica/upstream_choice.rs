@@ -6,6 +6,7 @@ use anyhow::ensure;
 use zroute_table::STALE_TIMEOUT;
 
 use super::{Fetch, MASK_TIMEOUT, Replica};
+use crate::follow::fleet::has_any_fingerprint;
 use crate::follow::wire::{Head, Hello, validate_name};
 
 /// The bounds of the time that a new connection gets for its first fetches, behind which its pongs wait.
@@ -17,12 +18,15 @@ impl Replica {
     pub(in crate::follow) fn check_hello(&self, hello: &Hello) -> anyhow::Result<()> {
         hello.heads.iter().try_for_each(Head::validate)?;
         validate_name(&hello.cluster)?;
-        let cluster = &self.fleet.cluster;
+        let cluster = &self.cluster;
         ensure!(hello.cluster == *cluster, "it is in the cluster {:?}, expected {cluster:?}", hello.cluster);
         let shares_writer =
             |head: &Head| self.owners.get(&head.get_id()).is_some_and(|owner| owner.rows.shares_writer_with(head));
         ensure!(
-            hello.extension.as_ref().is_some_and(|extension| self.fleet.shares_key_with(&extension.key_fingerprints))
+            hello
+                .extension
+                .as_ref()
+                .is_some_and(|extension| has_any_fingerprint(&self.table, &extension.key_fingerprints))
                 || hello.heads.iter().any(shares_writer)
                 || !self.owners.values().any(|owner| owner.rows.has_versions()),
             "it shares no history and no cluster key with this table; to follow another fleet, stop the follower and \
@@ -43,14 +47,12 @@ impl Replica {
     }
 
     /// Returns whether the connection delivers its pongs too late to keep the table fresh.
-    fn is_upstream_slow(&self, now: Duration) -> bool {
-        match self.hello_time.checked_sub(self.fresh_time) {
-            // A change of upstream repeats the fetches, so each attempt gets as long as all earlier ones.
-            Some(stale_duration) => {
-                self.hello_time + stale_duration.clamp(MIN_CATCH_UP_TIMEOUT, MAX_CATCH_UP_TIMEOUT) <= now
-            }
-            None => self.fresh_time + STALE_TIMEOUT <= now,
-        }
+    pub(super) fn is_upstream_slow(&self, now: Duration) -> bool {
+        // A change of upstream repeats the fetches, so each attempt gets as long as all earlier ones.
+        let is_catching_up = self.hello_time.checked_sub(self.caught_up_time).is_some_and(|stale_duration| {
+            now < self.hello_time + stale_duration.clamp(MIN_CATCH_UP_TIMEOUT, MAX_CATCH_UP_TIMEOUT)
+        });
+        !is_catching_up && self.fresh_time + STALE_TIMEOUT <= now
     }
 
     /// Returns how many healthy owners another upstream must exceed to replace this one, or `None` if this one is adequate.
