@@ -7,4 +7,4 @@
 | `table_older_than_retention_unroutes_successor.py --drain` | The old server also replaces its rows | That needs the purge to arrive before the first write |
 | `alerts.test.yml` | The two series of `zroute_writers` are 7,168 and 7,167 | The alert's threshold has moved above that of the retirement |
 
-A model that did not write these changes has yet to check them.
+Models that did not write these changes have found each as strict. They ran the second, which fails without its fix, and read the others. The third only adds a write to the trigger.

@@ -9,7 +9,7 @@ Cause: `wait_for_moved_table` (zroute/src/agent/table_location.rs) stores the lo
 and the next start takes that as proof of a later process.
 """
 
-# case: open-strict K1285
+# case: fixed K1285
 
 import signal
 import time

@@ -33,7 +33,7 @@ use super::log_file::{LogFile, replay_log, sync_previous_log};
 use super::log_thread::run_log_thread;
 use super::mute_import::MuteImport;
 use super::seeds::resolve_seeds;
-use super::table_location::wait_for_moved_table;
+use super::table_location::{save_table_location, wait_for_moved_table};
 use super::tasks::{EssentialTasks, spawn_thread};
 use super::trace::Trace;
 use super::watchdog::Heartbeat;
@@ -108,6 +108,7 @@ impl PreparedAgent {
             boot_id,
         )
         .with_context(|| format!("table-path {table_path:?}"))?;
+        save_table_location(&directory, &table_path, boot_id);
         let (table, has_resumed_table) = (writer.create_reader()?, writer.iter_owners().next().is_some());
         if let Some(Replay { damage: Damage::ReadError { offset }, .. }) = &replay {
             anyhow::ensure!(

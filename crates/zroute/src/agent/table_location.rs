@@ -42,9 +42,15 @@ pub(super) fn wait_for_moved_table(directory: &DataDirectory, path: &Path, boot_
         tracing::info!("waiting {STALE_TIMEOUT:?} until the table at the previous location is stale");
         std::thread::sleep(STALE_TIMEOUT);
     }
+    is_moved == Some(true)
+}
+
+/// Records that this process has opened its table at `path`. A start that fails earlier outdates no other table.
+pub(super) fn save_table_location(directory: &DataDirectory, path: &Path, boot_id: u64) {
+    let is_new = |location: &TableLocation| !matches!(directory.load_state::<TableLocation>(TABLE_LOCATION_FILE), Ok(Some(stored)) if stored == *location);
+    let Some(location) = TableLocation::from_path(path, boot_id).filter(is_new) else { return };
     let result = directory.save_state(TABLE_LOCATION_FILE, &location);
     if let Err(error) = result.or_else(|_| directory.overwrite_state(TABLE_LOCATION_FILE, &location)) {
         tracing::warn!(%error, "cannot write {TABLE_LOCATION_FILE}");
     }
-    is_moved == Some(true)
 }

@@ -1,0 +1,11 @@
+# A failed start made the current table count as outdated (K1285)
+
+**Found by** a model that tested the fix of K1108.
+
+**Symptom.** After a start had failed at another `table-path`, the next one at the original path listed no rows of dead servers.
+
+**Cause.** A start stored its table's location before it had opened the table.
+
+**Fix.** It stores the location once the table is open, and before it applies any change.
+
+**Test.** `failed_start_hides_current_table.py`.
