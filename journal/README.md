@@ -18,6 +18,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [random-relays](design/random-relays.md) | Hubs with standby links, against random relays |
 | [shared-batches](design/shared-batches.md) | One encoded batch for many links, and what 0.4.0 costs beside 0.3.0 |
 | [failover](design/failover.md) | Standby links, probes and reported lateness for a region whose hubs stop |
+| [late-nodes](design/late-nodes.md) | Why a node that is short of CPU time is not replaced |
 | [compact-items](design/compact-items.md) | Deltas, the compact form of live transactions, and the batch timers |
 | [input-queue](design/input-queue.md) | Why data does not wait in user space |
 | [slow-neighbors](design/slow-neighbors.md) | Bypassing a neighbor that is slow or does not serve |
@@ -29,6 +30,7 @@ the commit on which it was written. [`docs/`](../docs) describes the present.
 | [waits](design/waits.md) | Telling a client when every server routes by its write |
 | [wire-extensions](design/wire-extensions.md) | What later releases can add without a new version |
 | [bulk](design/bulk.md) | A change of 100,000 rows |
+| [bulk-on-busy-hosts](design/bulk-on-busy-hosts.md) | The transport's window and staged transactions without spare CPU time |
 | [bulk-streams](design/bulk-streams.md) | Large transactions as streams |
 | [write-path](design/write-path.md) | Bulk writes and single writes, from the request on |
 | [forwarding-before-applying](design/forwarding-before-applying.md) | Sending a large transaction before applying it |

@@ -207,6 +207,9 @@ impl Agent {
                 fs::rename(&members_path, &moved_path)?;
                 replace_directory(&self.data_directory, Some(&self.get_saved_directory()))?;
                 fs::rename(moved_path, members_path)?;
+                // A write gives the log equal change and modification times, as a snapshot keeps them.
+                let log_path = self.data_directory.join("rows.log");
+                fs::write(&log_path, fs::read(&log_path)?)?;
             }
             Disk::Empty => replace_directory(&self.data_directory, None)?,
         }
