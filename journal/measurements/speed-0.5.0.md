@@ -83,3 +83,50 @@ ce5f97d5, with a cut of 2 minutes. The hosts lost 5 to 19% of their time, and th
 
 The heal moved 28.5 MB into the region for 4.9 MB, with a p99 of 1.9 s on the same side, and no stale table or flap. During the rows from all owners, other changes had a p99 of 6.4 s, each agent requested 213 bulk items
 over a backup path, and healthy owners were masked 680,000 times. No write was lost, no version went backward, no stop was undone, and all final digests were equal.
+
+## Run 5: both releases on the same hosts
+
+**The question.** Run 4 had other hosts than 5db11bde, and slower starts. What has each event gained or lost on the same hosts? And what do 750 agents take there, with four times the CPU time for each?
+
+afd7f621, then 5db11bde, then 750 agents of afd7f621, in that order, and without scrapes. [The manual](../../docs/performance.md#3000-agents) has their times side by side.
+
+```sh
+zroute-lab plan --nodes 3000 --hosts HOSTS --lookup-rate 5000 --setup-seconds 80 --load-start-seconds 42 --load-seconds 25 --settle-seconds 20 --seed 621 --output plan.json \
+    --phase steady:duration=9 --phase bulk-owner:duration=4,recovery=5 --phase bulk-spread:duration=4,recovery=20 --phase restart:nodes=100,duration=29,table=deleted \
+    --phase kill:region=fra,nodes=80%,duration=9,recovery=28 --phase cut:region=iad,nodes=0,duration=99,recovery=45 --phase overload:peak=20000,duration=9,recovery=40
+```
+
+| 3,000 agents of afd7f621 | Limit, s | Half | 90% | Last | Thread | Hosts busy | The last 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start | 1.3 | 19.8 | 20.4 | 20.8 | 6 / 2 / 22 / 71 | 48% | No tail |
+| Steady, each node's p99 | 0.14 | 0.162 | 0.224 | 1.2 | 3 / 1 / 3 / 93 | 30% | 46% stolen |
+| 100,000 rows from one owner | 0.6 | 1.4 | 2.4 | 7.3 | 8 / 4 / 36 / 52 | 70% | Waiting for a core (77%), 30% stolen |
+| 100,000 rows from all owners | 0.6 | 4.5 | 7.2 | 15.8 | 9 / 2 / 40 / 49 | 72% | Waiting for a core (66%), 31% stolen |
+| 100 start without tables | 1.0 | 10.3 | 10.7 | 26.4 | 12 / 2 / 17 / 69 | 56% | 38% stolen |
+| 192 of fra's 240 restart | 0.9 | 20.4 | 21.2 | 22.1 | 10 / 2 / 60 / 29 | 87% | Saturated hosts |
+| Heal, inside | | 13.5 | 15.6 | 18.6 | 10 / 1 / 45 / 44 | 77% | 33% stolen |
+| Heal, outside | | 6.5 | 7.3 | 9.7 | 7 / 1 / 29 / 62 | 68% | 33% stolen |
+| 20,000 changes/s, each node's p99 | 0.14 | 12.4 | 19.1 | 27.4 | 11 / 2 / 55 / 33 | 83% | No slower hosts |
+
+| Routes or tables that turned stale | afd7f621 | 5db11bde |
+| --- | --- | --- |
+| Both bulk writes, as the total less the other phases | 8,835 | 24,165 |
+| The starts without tables; the restarts | 3,174; 11,821 | 975; 6,259 |
+| The cut and its heal | 133 | 26,128 |
+| The overload | 180,003 | 314,851 |
+
+afd7f621 passed P1, P2, P6 and P8 at both sizes. 5db11bde had 27 differing digests at the end, so its final listings failed P1, and its lab reported one failure of "run completed". Its later phases also include the backlog of earlier ones.
+Both reports say that the killed nodes and the cut region never became routable everywhere, although the digests of afd7f621 were equal. That is not traced. These hosts cannot show the 5 ms of P4.
+
+**Worse than before:** the p99 of other changes during both bulk writes, from about 60 samples each; the stale routes during starts; and the cold start, by 2 s. One run cannot separate those from the hosts' noise.
+
+### What stands in the way
+
+- **CPU time.** An agent gets about 0.13 of a core. With four times as much, the heal, its fresh changes and the median node at 20,000/s meet their targets, and nothing is masked. That fleet also has a quarter of the members.
+- **A heal** takes an agent inside 1.1 s of CPU time in its first 8 s. In run 4, merging had 18%, serving 15%, live changes 14% and requests 7%. Outside, nodes wait for several seconds on hosts that are two thirds busy,
+  perhaps for the 6 s between link records.
+- **A row of a bulk write** takes 1.5 to 2.5 µs on a quiet machine and 5 to 7 µs here. 38 agents need 19 core-seconds or more for 100,000 rows, so 1.2 s is out of reach without a third of that cost.
+- **A start without a table** waits up to 10 s for the slowest member's answer, which keeps K13 narrow. A shorter wait needs a table that is fresh before the node's own rows are verified.
+- **The cold start** waits for paced link records. It was not attempted.
+
+The 10-minute cut has not run on this code.

@@ -9,3 +9,5 @@
 **Fix.** It stores the location once the table is open, and before it applies any change.
 
 **Test.** `failed_start_hides_current_table.py`.
+
+**What remains,** by a model's reading. A start that fails after it has opened the table, as on an unreadable log, still outdates the other one.

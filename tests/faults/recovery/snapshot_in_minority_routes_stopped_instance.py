@@ -10,7 +10,7 @@ Got: both servers route to it until the heal, since one ready neighbor is a quor
 
 # case: fixed K13
 
-from disks import create_backup, replace_disk
+from disks import create_backup, replace_disk, restore_snapshot
 from harness import IS_CONTROL, Fleet, make_upsert, report_result
 from inspection import get_answers, run_checked
 from partitions import isolate_lagging_peer
@@ -23,12 +23,7 @@ with Fleet(5, ["nrt"]) as fleet:
     snapshot = create_backup(owner)
     owner.commit_changes([make_upsert("web-1", "web", "stopped")])
     run_checked(owner, "wait", "--allow-unreachable", "1")
-    owner.kill()
-    # A snapshot keeps the birth time of members.json.
-    members_path = (owner.data_directory / "members.json").rename(fleet.directory / "members.json")
-    replace_disk(owner, snapshot)
-    if not IS_CONTROL:
-        members_path.replace(owner.data_directory / "members.json")
+    (replace_disk if IS_CONTROL else restore_snapshot)(owner, snapshot)
     for holder in holders:
         holder.pause()
     fleet.heal_network()

@@ -13,7 +13,7 @@ Got: the verdict counts as a write, so web-1 is a conflict on every server until
 import socket
 import time
 
-from disks import create_backup, replace_disk
+from disks import create_backup, restore_snapshot
 from harness import IS_CONTROL, Fleet, make_upsert, report_result, wait_until
 from inspection import get_answers, run_checked
 from lifecycle import restart_node
@@ -31,11 +31,8 @@ with Fleet(3, ["nrt"]) as fleet, socket.socket() as instance:
     isolate_lagging_peer(fleet, lagging_peer)
     owner.commit_changes([{"op": "delete", "id": job["id"]} for job in jobs])
     run_checked(owner, "wait", "--allow-unreachable", "1")
-    owner.kill()
-    # A snapshot keeps the birth time of members.json. The rows of any other disk would wait for the holder.
-    members_path = (owner.data_directory / "members.json").rename(fleet.directory / "members.json")
-    replace_disk(owner, snapshot)
-    members_path.replace(owner.data_directory / "members.json")
+    # The rows of any other disk would wait for the holder.
+    restore_snapshot(owner, snapshot)
     isolate_holder(fleet, holder)
     restart_node(owner)
     instance.listen(1024)

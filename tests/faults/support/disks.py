@@ -32,6 +32,17 @@ def replace_disk(node: Node, backup: Path | None) -> None:
     replace_directory(node.data_directory, backup)
 
 
+def restore_snapshot(node: Node, backup: Path) -> None:
+    """Like replace_disk, but as a snapshot of the whole disk, which the agent cannot recognize as a copy."""
+    node.kill()
+    # A snapshot keeps the birth time of members.json, and the equal change and modification times of the log.
+    members_path = (node.data_directory / "members.json").rename(node.data_directory.with_suffix(".members"))
+    replace_disk(node, backup)
+    members_path.replace(node.data_directory / "members.json")
+    log_path = node.data_directory / "rows.log"
+    log_path.write_bytes(log_path.read_bytes())
+
+
 def delete_state(node: Node) -> None:
     shutil.rmtree(node.data_directory)
     node.table_path.unlink(missing_ok=True)
