@@ -130,3 +130,22 @@ Both reports say that the killed nodes and the cut region never became routable 
 - **The cold start** waits for paced link records. It was not attempted.
 
 The 10-minute cut has not run on this code.
+
+## The cost on a quiet machine
+
+56 agents on one machine of 32 cores, with [the manual's command](../../docs/performance.md#56-agents-on-one-machine), in three alternating runs of release builds. The changes were measured only together.
+
+| | 5db11bde | 9991232f |
+| --- | --- | --- |
+| p99 at 2,000 changes/s, ms | 148.2, 148.5, 148.2 | 148.2, 148.2, 148.0 |
+| At 20,000/s | 149.8, 149.8, 149.8 | 149.8, 150.0, 149.8 |
+| CPU at 2,000/s, % of a core | 5.73, 6.23, 6.12 | 5.97, 6.32, 6.14 |
+| At 20,000/s | 25.9, 26.4, 26.2 | 26.2, 27.1, 27.2 |
+| Memory at 2,000/s, MiB | 84.7, 84.9, 84.2 | 85.4, 85.4, 85.4 |
+| Bytes across regions for each change at 2,000/s | 915, 940, 934 | 937, 925, 933 |
+| 100,000 rows from one owner, ms | 413, 374, 408 | 359, 401, 418 |
+| Other changes meanwhile, p99 | 246, 186, 163 | 171, 186, 179 |
+| 100,000 rows from all owners | 502, 527, 463 | 516, 511, 499 |
+| Other changes meanwhile, p99 | 170, 157, 164 | 169, 185, 179 |
+
+So all fixes of 0.5.0 so far cost about 3% of the CPU time at 20,000/s, 1 MiB, and 15 ms for other changes during a bulk write from all owners. With spare CPU time they gain nothing.
